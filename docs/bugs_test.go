@@ -1,98 +1,138 @@
 package docs
 
 import (
-	"flag"
+	"cmp"
 	"fmt"
-	"os"
+	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
 
-var (
-	rewrite = flag.Bool("rewrite", false, "write the index of bugs from their files")
+const bugsDir = "journal/bugs"
 
+var (
 	bugTitle = regexp.MustCompile(`^# (\d+)\. (.*)`)
 	bugState = regexp.MustCompile(`(?m)^- \*\*State:\*\* (fixed|limit|partly fixed|open)$`)
+	// openBugField matches the name and the text of each field that only an open bug has.
+	openBugField = regexp.MustCompile(`(?m)^- \*\*(Kind|Known issue|No test):\*\* (.*\n(?:  .*\n)*)`)
 
 	expectedFailure = regexp.MustCompile(`(?:knownbug\.Expect|knownBug)\([\w.]+, (\d+),`)
 )
 
-// beyondTests says, for each open bug that no test shows, why none does.
-var beyondTests = map[string]string{
-	"1524": "it is a time that grows over days",
-	"1530": "no way to cause it is known",
-	"33":   "no way to cause it is known",
-	"1603": "it is a weakness of a schedule that make test does not play",
-	"1606": "it is a weakness of a test",
-	"1942": "its seeds replay only at their commits, and no script for them is known",
-	"47":   "it is a list of runs that were not made",
-	"48":   "it is a latency, which depends on the machine",
+// A bugKind is a section of the known issues.
+type bugKind struct {
+	name, heading string
+	isInREADME    bool
 }
 
-// A bug is what a file of journal/bugs says of itself.
-type bug struct{ file, number, title, state string }
+var bugKinds = []bugKind{
+	{"loss", "Lost money or data", true},
+	{"wrong answer", "Wrong answers", true},
+	{"broken promise", "Promises that break, and are paid", false},
+	{"slow or stopped", "Service that stops or is slow", false},
+	{"missed answer", "Answers that clients miss", false},
+	{"attack", "Attacks", false},
+	{"weak test", "Weak tests", false},
+}
+
+// A bug is what a file of journal/bugs says of itself. The README there describes the fields.
+type bug struct {
+	number                      int
+	file, title, state          string
+	kind, knownIssue, whyNoTest string
+}
 
 func (b bug) isOpen() bool { return b.state == "open" || b.state == "partly fixed" }
 
+// bugs returns all bugs in the order of their numbers.
 func bugs(t *testing.T) (all []bug) {
-	paths, err := filepath.Glob(filepath.Join(root, "journal/bugs/[0-9]*.md"))
+	paths, err := filepath.Glob(filepath.Join(root, bugsDir, "[0-9]*.md"))
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found no bugs: %v", err)
 	}
 	for _, path := range paths {
-		text := read(t, path)
-		title, states := bugTitle.FindStringSubmatch(text), submatches(bugState, text)
-		if title == nil || len(states) != 1 {
-			t.Fatalf("%s must give its number, a title and one state", path)
-		}
-		all = append(all, bug{filepath.Base(path), title[1], title[2], states[0]})
+		all = append(all, readBug(t, path))
 	}
+	slices.SortFunc(all, func(a, b bug) int { return cmp.Compare(a.number, b.number) })
 	return all
 }
 
-func TestTheIndexOfBugsIsCurrent(t *testing.T) {
-	all, counts := bugs(t), map[string]int{}
-	var rows strings.Builder
-	for _, b := range all {
-		counts[b.state]++
-		fmt.Fprintf(&rows, "| %s | [%s](%s) | %s |\n", b.number, b.title, b.file, b.state)
+func readBug(t *testing.T, path string) bug {
+	text := read(t, path)
+	title, states := bugTitle.FindStringSubmatch(text), submatches(bugState, text)
+	if title == nil || len(states) != 1 {
+		t.Fatalf("%s must give its number, a title and one state", path)
 	}
-	path := filepath.Join(root, "journal/bugs/README.md")
-	opening, _, _ := strings.Cut(read(t, path), "\nOf ")
-	want := fmt.Sprintf("%s\nOf %d bugs, %d are fixed, %d are limits, %d are partly fixed and %d are open.\n\n"+
-		"| number | bug | state |\n| --- | --- | --- |\n%s",
-		opening, len(all), counts["fixed"], counts["limit"], counts["partly fixed"], counts["open"], &rows)
-	if *rewrite {
-		if err := os.WriteFile(path, []byte(want), 0o644); err != nil {
+	number, err := strconv.Atoi(title[1])
+	if err != nil {
+		t.Fatal(err)
+	}
+	fields := map[string]string{}
+	for _, match := range openBugField.FindAllStringSubmatch(text, -1) {
+		fields[match[1]] = strings.Join(strings.Fields(match[2]), " ")
+	}
+	return bug{number, filepath.Base(path), title[2], states[0], fields["Kind"], fields["Known issue"], fields["No test"]}
+}
+
+func TestGeneratedIndexOfBugsIsCurrent(t *testing.T) {
+	var table strings.Builder
+	table.WriteString("\n| number | bug | state |\n| --- | --- | --- |\n")
+	for _, b := range bugs(t) {
+		fmt.Fprintf(&table, "| %d | [%s](%s) | %s |\n", b.number, b.title, b.file, b.state)
+	}
+	checkGenerated(t, bugsDir+"/README.md", table.String()+"\n")
+}
+
+func TestGeneratedKnownIssuesAreCurrent(t *testing.T) {
+	all := bugs(t)
+	var page, readme strings.Builder
+	for _, kind := range bugKinds {
+		if list := listIssues(t, all, kind, "docs"); list != "" {
+			fmt.Fprintf(&page, "\n## %s\n\n%s", kind.heading, list)
+		}
+		if kind.isInREADME {
+			list := cmp.Or(listIssues(t, all, kind, "."), "None is known.\n")
+			fmt.Fprintf(&readme, "\n### %s\n\n%s", kind.heading, list)
+		}
+	}
+	checkGenerated(t, "docs/known-issues.md", page.String()+"\n")
+	checkGenerated(t, "README.md", readme.String()+"\n")
+}
+
+// listIssues lists the open bugs of one kind, for a document in dir.
+func listIssues(t *testing.T, all []bug, kind bugKind, dir string) string {
+	var list strings.Builder
+	for _, b := range all {
+		if b.isOpen() && b.kind == kind.name {
+			fmt.Fprintf(&list, "- [%d](%s): %s\n", b.number, b.file, b.knownIssue)
+		}
+	}
+	return linkTarget.ReplaceAllStringFunc(list.String(), func(link string) string {
+		if strings.Contains(link, "://") {
+			return link
+		}
+		target, err := filepath.Rel(dir, path.Join(bugsDir, linkTarget.FindStringSubmatch(link)[1]))
+		if err != nil {
 			t.Fatal(err)
 		}
-	}
-	if read(t, path) != want {
-		t.Error("the index is out of date; run go test ./docs -rewrite")
-	}
+		return "](" + target + ")"
+	})
 }
 
-// knownIssues returns that section of the README.
-func knownIssues(t *testing.T) string {
-	_, section, found := strings.Cut(read(t, filepath.Join(root, "README.md")), "\n## Known issues\n")
-	if !found {
-		t.Fatal("the README has no known issues")
-	}
-	return section
-}
-
-func TestEveryOpenBugIsOnceAmongTheKnownIssues(t *testing.T) {
-	page := knownIssues(t)
+func TestGeneratedListsHaveEveryOpenBugAndNoOther(t *testing.T) {
 	for _, b := range bugs(t) {
-		want := 0
-		if b.state != "fixed" {
-			want = 1
+		if !b.isOpen() {
+			path := filepath.Join(root, bugsDir, b.file)
+			checkFile(t, path, openBugField.ReplaceAllString(read(t, path), ""))
+			continue
 		}
-		if links := strings.Count(page, "/"+b.file); links != want {
-			t.Errorf("%s has the state %s, and the README links to it %d times", b.file, b.state, links)
+		hasKind := slices.ContainsFunc(bugKinds, func(kind bugKind) bool { return kind.name == b.kind })
+		if !hasKind || b.knownIssue == "" {
+			t.Errorf("%s is %s, so it needs a Kind and a Known issue; see %s/README.md", b.file, b.state, bugsDir)
 		}
 	}
 }
@@ -100,12 +140,7 @@ func TestEveryOpenBugIsOnceAmongTheKnownIssues(t *testing.T) {
 func TestEveryOpenBugHasATestThatIsExpectedToFail(t *testing.T) {
 	expected := inTestFiles(t, expectedFailure)
 	for _, b := range bugs(t) {
-		if !b.isOpen() || slices.Contains(expected, b.number) {
-			continue
-		}
-		if reason, isExcused := beyondTests[b.number]; isExcused {
-			t.Logf("no test shows %s: %s", b.file, reason)
-		} else {
+		if b.isOpen() && b.whyNoTest == "" && !slices.Contains(expected, strconv.Itoa(b.number)) {
 			t.Errorf("%s has the state %s, and no test names it in knownbug.Expect", b.file, b.state)
 		}
 	}
@@ -114,17 +149,8 @@ func TestEveryOpenBugHasATestThatIsExpectedToFail(t *testing.T) {
 func TestEveryExpectedFailureHasTheFileOfAnUnfixedBug(t *testing.T) {
 	all := bugs(t)
 	for _, number := range inTestFiles(t, expectedFailure) {
-		if !slices.ContainsFunc(all, func(b bug) bool { return b.number == number && b.state != "fixed" }) {
+		if !slices.ContainsFunc(all, func(b bug) bool { return strconv.Itoa(b.number) == number && b.state != "fixed" }) {
 			t.Errorf("a test expects bug %s, which is fixed or has no file", number)
-		}
-	}
-}
-
-func TestEveryKnownIssueHasAFile(t *testing.T) {
-	issues, _, _ := strings.Cut(knownIssues(t), "\n### Not tested")
-	for _, entry := range strings.Split(issues, "\n- ")[1:] {
-		if !strings.Contains(entry, "](journal/bugs/") {
-			t.Errorf("this known issue links to no file in journal/bugs: %s", entry)
 		}
 	}
 }

@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** wrong answer
+- **Known issue:** A copy of a request with no expiry, if its client has stopped waiting, can be admitted after its
+  retry was refused (G10).
 - **How it showed:** A gateway was paused for 4 s. Its clients gave up and were refused at the other gateway. The first
   then woke, and forwarded their requests.
 - **Cause:** A request's time limits began when the gateway read it, however long it had waited in the socket. After a

@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** wrong answer
+- **Known issue:** viem and ethers can wait for ever after a broken promise (G43).
 - **How it showed:** The transaction's receipt stays null, and nothing says why.
 - **Cause:** A chain drops a late leg, and nobody sends the transaction again.
 - **Fix:** `eth_sendRawTransactionSync` notices the broken promise, asks for a new one, and fails with the reason if

@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** slow or stopped
+- **Known issue:** If the leader is lost while another sequencer is far behind, service waits until that one has caught
+  up. It stays behind while the log grows faster than its link carries (G17, G18, G23).
 - **How it showed:** A follower was paused for 9 s, and the leader was killed just after it resumed. There was no
   receipt for 1.1 to 2.1 s, and 36 to 227 promises broke.
 - **Cause:** The successor can commit, and so deliver the dead leader's last entries, only once the follower has caught
@@ -12,7 +15,7 @@
 - **Cost:** In such a failover, a block is sealed late.
 - **Test:** `TestLosingTheLeaderWhileAFollowerIsAbsentBreaksNoPromise` and `TestABlockWaitsForSilentSequencers`.
   `TestAFollowerThatStaysBehindHoldsUpAFailover` is expected to fail.
-- **Known issue:** If the leader is lost while another sequencer is far behind, service waits until that one has caught up.
+- **What remains:** If the leader is lost while another sequencer is far behind, service waits until that one has caught up.
 - **Also reported as 1526 and 1587:** A follower never catches up while the log grows faster than its link carries.
   Shedding load for it was not built: one slow link would then slow every client, which three replicas are meant to
   prevent.

@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** missed answer
+- **Known issue:** If clients repeat more old requests than the leader can sign again in 4 s, the rest get
+  `outcome_unknown`. They get their promise when they ask again (G6).
 - **How it showed:** Clients repeated 100,000 requests at once, and 63,684 were declined after 2 s.
 - **Cause:** One goroutine read and signed all old batches, read 64 KiB for each, and declined a repeat 3 s before its
   gateway would give up.
@@ -17,6 +20,6 @@
 - **Test:** `TestOldRepeatsAreAnsweredConcurrentlyWhileTheirGatewayWaits`, which fails without the fix.
   `TestARepeatBehindTooManyOthersIsDeclined` is expected to fail. The tester's script passed once with the whole fix. It
   had failed before the runs were made smaller.
-- **Known issue:** If clients repeat more old requests at once than the leader can sign again in 4.5 s, the rest get
+- **What remains:** If clients repeat more old requests at once than the leader can sign again in 4.5 s, the rest get
   `outcome_unknown`. They get their promise when they ask again. Among several clients, those with many repeats get it
   after 4 s, so that the others are answered.

@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** slow or stopped
+- **Known issue:** After restarts, service [can wait](../../docs/replication.md#when-too-few-replicas-are-trusted)
+  although a majority of the sequencers is up (G17, G22).
 - **How it showed:** Nothing is served if a second sequencer fails before a restarted one is trusted, or if a majority
   restarts and one stays away. Since the fix of bug 69, a restarted majority also waits for every chain.
 - **Cause:** A restarted replica cannot tell its own disk from an older copy of it.
@@ -19,7 +22,7 @@
 - **Test:** `TestRestartedSequencersDoNotWaitForAChainThatHaltedLongBefore`, which fails without the fix, and
   `TestRestoredSequencersWaitForAHaltedChainThatHasReopenedSince`. `TestAMajorityServesAfterItRestartsWithoutTheThird`
   is expected to fail. The transcript `disk_wiped.txt` plays the first history.
-- **Known issue:** After most sequencers have restarted, nothing is served until every sequencer and settlement
+- **What remains:** After most sequencers have restarted, nothing is served until every sequencer and settlement
   are up, or the operator overrides. Service also waits if a second sequencer fails
   before a restarted one is ready.
 - **Checked again:** Exact anchors do not end the wait. A receipt waits for one anchor, which may be A's. Even with

@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** slow or stopped
+- **Known issue:** In slight overload, as a flood begins, and for 0.7 s in every 30, light clients wait 300 ms or more.
+  They are not told apart from a flood of thousands of addresses (G16).
 - **How it showed:** At four to five times the load that a gateway could serve, up to 22% of a light client's requests
   were refused, after up to 4.2 s, against G16.
 - **Cause:** The first second of a flood cannot be told from a burst, so it is accepted. Everybody then waited in one
@@ -12,5 +15,5 @@
   ([bug 1120](1120-budget-starves-a-gateway.md)).
 - **Test:** `TestTheHeaviestClientLosesFirst`, `TestALightClientOvertakesAFloodInALine` and
   `TestALightClientDoesNotWaitBehindTheFramesThatHaveBeenSent`. `TestALightClientKeepsItsLatencyInSlightOverload` is expected to fail.
-- **Known issue:** In slight overload, and as a flood begins, light clients wait 300 ms or more. They are not told
+- **What remains:** In slight overload, and as a flood begins, light clients wait 300 ms or more. They are not told
   apart from a flood of thousands of addresses.

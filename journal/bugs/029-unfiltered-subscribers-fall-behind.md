@@ -2,6 +2,10 @@
 
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** missed answer
+- **Known issue:** At full load, a subscriber to the whole record falls behind if its gateway's round trip to the
+  oracles is over 40 ms, or they are short of cores. In the end it gets `pruned`. The topic `sequenced` needs no oracle
+  (G40).
 - **How it showed:** At 40,000 requests a second, one reader of a gateway only just kept up, and two did not.
 - **Cause:** Every reader fetched its own copy of each page, and all shared two permits. And a reader asks for a page
   only when it has the one before.
@@ -20,5 +24,5 @@
 - **Test:** `TestAReaderThatTrailsAnotherCostsNoFetch` and `TestAReaderKeepsUpWithFullLoadThroughADistantOracle`, which
   fail without the fix, and `TestFullPagesAreThoseThatComeOneByOne`.
   `TestAReaderKeepsUpWithFullLoadThroughAnOracleOnAnotherContinent` is expected to fail.
-- **Known issue:** At full load, a subscriber to the whole record falls behind if its gateway's round trip to the
+- **What remains:** At full load, a subscriber to the whole record falls behind if its gateway's round trip to the
   oracles is over about 40 ms, or they are short of cores. In the end it gets `pruned`.

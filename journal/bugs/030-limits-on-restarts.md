@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** slow or stopped
+- **Known issue:** Under full load or on slow disks, a restart can miss its limit by a few seconds, and receipts can
+  resume more than 1 s after a stall (G19, G22, G23).
 - **How it showed:** On separate machines at full load, a sequencer took 4.2 to 4.4 s on its own disk and 7.7 s on an
   empty one. Service took 3.8 s to return after a power cut, and 1.4 s after a stall. In [the fault
   schedules](../runs/schedules-after-the-fixes.md), on a busy host, it took 5.7 and 5.8 s after an outage.
@@ -30,5 +33,5 @@
 - **Cost:** Members and oracles write their checkpoint, about 12 MB at full load, twice as often.
 - **Test:** `TestAStartJudgesFewerThanThirtyBlocksAgain` and `TestARevisitedBlockIsNotReadAgain`, which fail without the
   fix. `TestReceiptsResumeLateIfTheDisksAreSlowAfterAStall` is expected to fail.
-- **Known issue:** Under full load or on slow disks, a restart can take a few seconds longer than its limit, and
+- **What remains:** Under full load or on slow disks, a restart can take a few seconds longer than its limit, and
   receipts can resume more than 1 s after a stall.

@@ -2,6 +2,10 @@
 
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** broken promise
+- **Known issue:** In long runs on separate machines, promises twice broke for no known cause, and a follower once
+  stayed behind for two minutes. Nobody has shown that memory stops growing in a long run (G18, G42).
+- **No test:** No way to cause it is known.
 - **How it showed:** A hand-over refused 16,343 requests. 3,636 promises broke 3 s after a one-way partition had healed,
   578 broke with no fault, and a follower was behind for 123 s.
 - **Cause:** The hand-over went to a follower whose settlement status was stale. The other three are still unexplained,
@@ -12,7 +16,7 @@
 - **Cost:** none
 - **Test:** `TestALeaderDoesNotHandOverToAFollowerWithAStaleSettlementStatus`. The tester's script now passes. No test
   shows the other three, because no way to cause them is known.
-- **Known issue:** In long runs on separate machines, promises twice broke without a known cause, and were paid. A
+- **What remains:** In long runs on separate machines, promises twice broke without a known cause, and were paid. A
   follower once stayed behind for two minutes.
 - **Also reported as 1531, 1533, 1534, 1536, 1538 and 1540:** These events of earlier releases left no logs, and were
   not reproduced: two failed audits on an overloaded machine, a gap of 13 s after a restart, one `nonce_too_high` after

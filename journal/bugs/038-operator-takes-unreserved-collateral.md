@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** attack
+- **Known issue:** The holder of a signing key can take all collateral that is not reserved (G37).
 - **How it showed:** The documents listed it. The key's holder promises itself a huge penalty and claims it. It can also
   fill settlement, or record promises that never fall due, and one member can give an oracle a false record.
 - **Cause:** A signature is all that makes a promise. The rules cannot tell the operator's own address from a user's.
@@ -33,6 +35,6 @@
   the parts, are `TestTheHolderOfASigningKeyCannotTakeWhatBacksAHiddenPromise`,
   `TestAClaimBehindAFloodFromThousandsOfAddressesNeedsNoRetry`,
   `TestAnOracleNeedNotKeepAPromiseThatNeverFallsDue` and `TestOneMemberCannotGiveAnOracleAFalseRecord`.
-- **Known issue:** A dishonest operator, or the thief of a signing key, can take all collateral that is not reserved, so
+- **What remains:** A dishonest operator, or the thief of a signing key, can take all collateral that is not reserved, so
   only a recorded promise is sure of full payment. It can also overload settlement and the oracles, and an oracle
   believes the member that it reads from.

@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** attack
+- **Known issue:** A node with an old `network.toml` can accept a revoked certificate (G32).
 - **How it showed:** The documents listed both, against G32.
 - **Cause:** A node token was checked only at each call, and the connection that it had moved into the nodes' allowance
   stayed there. A node knew of a removal only from its own file.
@@ -27,5 +29,5 @@
   `TestANodeWithAnOldFileLearnsOfARemovalFromAReplicaButNotFromAChain`, `TestARemovalReachesANodeThatIsAlreadyConnected`
   and `TestAnOracleWithAnOldFileLearnsOfARemovalFromItsMember`, which fail without the fix.
   `TestANodeWithAnOldFileAndNoPeerRefusesARemovedGateway` is expected to fail.
-- **Known issue:** A node with an old `network.toml` accepts a removed gateway for as long as it hears from no sequencer
+- **What remains:** A node with an old `network.toml` accepts a removed gateway for as long as it hears from no sequencer
   or settlement member that knows of the removal.

@@ -2,6 +2,8 @@
 
 - **State:** open
 - **Found by:** reading the journal and the documents
+- **Kind:** attack
+- **Known issue:** Whoever notices an outage before the leader does can collect penalties (G14).
 - **How it showed:** The documents listed it. The amounts are within the bounds of G14 and of
   [security.md](../../docs/security.md#what-a-user-can-gain).
 - **Cause:** The leader learns of an outage only when a chain has been silent, or its block has not become final, for
@@ -22,5 +24,5 @@
     still gained, and three tests of what honest users can buy failed.
 - **Cost:** none
 - **Test:** `TestAWatcherGainsNothingFromAnOutageThatItSeesFirst` is expected to fail.
-- **Known issue:** Someone who notices a chain's outage before the leader does can buy promises that will break, and
+- **What remains:** Someone who notices a chain's outage before the leader does can buy promises that will break, and
   collect their penalties from the operator, up to that chain's budget.

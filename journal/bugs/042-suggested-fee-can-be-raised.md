@@ -2,6 +2,8 @@
 
 - **State:** open
 - **Found by:** reading the journal and the documents
+- **Kind:** attack
+- **Known issue:** The fee that wallets are told to pay can be raised cheaply (G15).
 - **How it showed:** The documents listed it: 0.05 ether raises the suggestion 64 times, and up to 23% of wallets that
   took 3 s to send were refused, against G15.
 - **Cause:** A wallet asks for a price before it names its recipient, so the suggestion covers the most expensive one.
@@ -31,5 +33,5 @@
 - **Cost:** none
 - **Test:** `TestASuggestedFeeStillAdmitsATransferAfterAnAttackerHasMoved` and
   `TestRaisingTheSuggestedFeeCostsMoreThanItCostsWallets` are expected to fail.
-- **Known issue:** An attacker can cheaply raise the fee that wallets are told to pay, or raise the price just after a
+- **What remains:** An attacker can cheaply raise the fee that wallets are told to pay, or raise the price just after a
   wallet has asked. That wallet gets `underpriced`, and must ask again.

@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** attack
+- **Known issue:** Some floods slow other clients at little cost (G44).
 - **How it showed:** The documents listed six: resent wallet transactions, large requests that the book refuses, old
   repeats, TLS key updates, readers of whole blocks, and memory beyond `memory_mib`. G44 names them as its limit.
 - **Cause:** Each is work that is charged to its client at less than it costs. A refused request pays no fee, and takes
@@ -31,4 +33,4 @@
 - **Test:** `TestReadersOfWholeBlocksHoldUpNoCheapRead`, `TestAFloodOfResendsLeavesRoomForAnotherClientsResend`,
   `TestAFloodOfOldRepeatsLeavesRoomForAnotherClientsRepeat`, `TestKeyUpdatesAreChargedToTheirConnection` and
   `TestALargeRequestThatTheBookRefusesCostsItsClientMore`. `TestAFloodOfRefusedRequestsDelaysNobody` is expected to fail.
-- **Known issue:** Floods of refused large requests or of old requests can slow other clients, and pay no fee.
+- **What remains:** Floods of refused large requests or of old requests can slow other clients, and pay no fee.

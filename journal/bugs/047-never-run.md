@@ -2,6 +2,10 @@
 
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** weak test
+- **Known issue:** The systemd units, the Docker image and govulncheck have never been run, and the test of overload
+  fails if nodes stall (G45).
+- **No test:** It is a list of runs that were not made.
 - **How it showed:** The fault schedules had not been played at full load, nor had the end-to-end tests finished on two
   cores, nor had the systemd units, the Docker image or govulncheck run. The simulated disk never failed an fsync,
   filled up or tore a page.
@@ -29,5 +33,5 @@
   In [a like failure](../runs/check-of-sharing-and-crowds.md#the-tests-of-overload), that gap was the only violation.
 - **Cost:** none
 - **Test:** `TestDiskFaults`. No test can be expected to fail for a run that is missing.
-- **Known issue:** The systemd units, the Docker image and govulncheck have never been run. The test of overload fails
+- **What remains:** The systemd units, the Docker image and govulncheck have never been run. The test of overload fails
   if nodes stall.

@@ -2,6 +2,9 @@
 
 - **State:** open
 - **Found by:** reading the journal and the documents
+- **Kind:** slow or stopped
+- **Known issue:** At full load the p99 latency can be [above the target of 15 ms](../../docs/performance.md) (G41).
+- **No test:** It is a latency, which depends on the machine.
 - **How it showed:** At 40,000 requests a second, the previous version met it in some runs and missed it in others.
 - **Cause:** On virtual machines, the host takes cores away. The fixes of bugs 17 and 19 then added two round trips to
   every receipt.
@@ -12,7 +15,7 @@
 - **Cost:** [The changes](../changes-of-the-fixes.md#speed) have the figures before and after the fixes.
 - **Test:** `keelhaul bench --workload workloads/steady.json` shows it. No test is expected to fail, because tests do
   not assert on speed, which depends on the machine.
-- **Known issue:** At 40,000 requests a second the p99 latency is [14 to 20 ms](../runs/cost-of-release-5.md#later-code) on a 32-core
+- **What remains:** At 40,000 requests a second the p99 latency is [14 to 20 ms](../runs/cost-of-release-5.md#later-code) on a 32-core
   machine, against a target of 15 ms. At 80,000 on one machine, release 4's was 0.5 to 0.9 s.
 - **Also reported as 1525, 1537 and 1539:** The ceiling of 138,000 requests a second, and latency that stays high long
   after a surge or a rewind. After stalls of 2 and 8 s it [was back within 4 s](../runs/cost-of-release-5.md#stalls), in

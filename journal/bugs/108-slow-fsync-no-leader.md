@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** an independent tester
+- **Kind:** slow or stopped
+- **Known issue:** A failover that needs a sequencer whose fsyncs take over 70 ms leaves a gap of four to eight fsyncs
+  (G18).
 - **How it showed:** With fsyncs of 150 ms there was no leader for 32 s after the leader's death. With 20 ms the gap was
   0.75 s.
 - **Cause:** A candidate campaigned again before a vote could reach its disk, and each new term cost three more fsyncs.
@@ -21,7 +24,7 @@
 - **Test:** `TestAnElectionWaitsForTheVoteOfASlowDisk`, for both roles, and `TestSequencersStartAlthoughOneDiskIsSlow`,
   which fail without the fix. The tester's script asks for 500 ms, so it passes at 20 and 50 ms, and still fails at 150
   and 200. `TestAFailoverThatNeedsAVerySlowDiskLeavesAShortGap` is expected to fail.
-- **Known issue:** A failover that needs a sequencer whose fsyncs take over about 70 ms leaves a gap of four to eight
+- **What remains:** A failover that needs a sequencer whose fsyncs take over about 70 ms leaves a gap of four to eight
   such fsyncs, which can be more than the 500 ms of G18.
 - **Later:** Since the one rule for sealing, a false frame during such a failover can add a ninth write. Its test counts that as
   an expected failure.

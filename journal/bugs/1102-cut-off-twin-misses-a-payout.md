@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** the work on payouts
+- **Kind:** slow or stopped
+- **Known issue:** A chain's two nodes can credit a payout in different blocks if settlement's clock is seconds behind,
+  or on an EVM chain after settlement was down for over 30 s. One then rebuilds, having shown nothing (G28).
 - **How it showed:** One node of a chain with a standby was cut off from settlement when a payout fell due. It sealed another
   block than its twin, and rebuilt afterwards. Until it had, the chain had no standby to rely on.
 - **Cause:** Legs come from the sequencers, but payouts only from settlement's status. A node took an old status for complete.
@@ -12,5 +15,5 @@
 - **Test:** `TestANodeThatIsCutOffWhenAPayoutFallsDueSealsItsTwinsBlocks`, `TestATwinSealsNoBlockBeforeItHasAChangeOfItsChain`
   and `TestSeeds`. Without the fix, 8 of 12 seeds that play the case fail.
   `TestTwinsSealTheSameBlocksUnderAFarOffClockAtSettlement` is expected to fail.
-- **Known issue:** A chain's two nodes can credit a payout in different blocks if the clock of settlement's leader is seconds behind, or
+- **What remains:** A chain's two nodes can credit a payout in different blocks if the clock of settlement's leader is seconds behind, or
   on an EVM chain after settlement was down for over 30 s. One then rebuilds, having shown nothing (G28).

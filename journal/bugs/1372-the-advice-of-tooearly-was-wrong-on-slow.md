@@ -1,7 +1,11 @@
 # 1372. The advice of too_early was wrong on slow chains
 
-- **State:** limit
+- **State:** partly fixed
 - **Found by:** an independent check
+- **Kind:** slow or stopped
+- **Known issue:** No request waits over 8.5 s. So on a slow chain, one for the next block can get `too_early`.
+- **No test:** That of bug 1570 shows the same bound.
+- **Why it is no limit:** The bound in time is a choice, and nothing proves that no fix exists.
 - **How it showed:** With slots of 12 s, even the next block got "send the request when at most 4 blocks must close
   before it".
 - **Cause:** A wait is bounded in time, and the text and the manual counted blocks.

@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** an independent check
+- **Kind:** missed answer
+- **Known issue:** Until an upgrade from release 4 is finished, a chain's restart refuses the requests that already wait
+  in the book (G30).
 - **How it showed:** A spend of a promised credit got `chain_lagging` 0.6 s after the SIGTERM, and so did quotes, while
   new transfers were served.
 - **Cause:** Only gateways knew of the restart, and held only new requests for promises.

@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** an independent check
+- **Kind:** slow or stopped
+- **Known issue:** Contracts that pay new addresses far beyond `max_accounts` make all calls very expensive (G42).
 - **How it showed:** A known account could not take its ether out of a known contract.
 - **Cause:** Any contract may pay a new address, and the book cannot tell.
 - **Fix:** Calls go on until the tables are an eighth, or 200,000 rows if that is more, beyond the limit. For as much again,

@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** an independent tester
+- **Kind:** wrong answer
+- **Known issue:** A transaction that is older than the index of pruned blocks reads as null (G40).
 - **How it showed:** Past the limits of retention, or after the chain lost its disk, `eth_getTransactionReceipt` gave null.
 - **Cause:** A chain forgets the hashes of pruned blocks, and answered null for any hash that it did not know.
 - **Fix:** A chain and the members keep [the index](../pruned-index.md) of pruned blocks, which knows its gaps, and each

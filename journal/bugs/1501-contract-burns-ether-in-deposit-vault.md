@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** an independent check, by reading
+- **Kind:** loss
+- **Known issue:** Ether that a contract sends to the deposit vault comes back only if the operator refunds it (G51).
 - **How it showed:** The fix of 1131 refused only direct transfers. It was also reported as 1554.
 - **Cause:** Nothing counted what the vault gained otherwise.
 - **Fix:** From release 5 on, the record counts it as stray, `collateral refund` returns it, and a removal stops for it.

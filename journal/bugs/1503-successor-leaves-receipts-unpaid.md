@@ -1,7 +1,11 @@
 # 1503. A successor left valid receipts unpaid
 
-- **State:** limit
+- **State:** partly fixed
 - **Found by:** an independent check, by reading
+- **Kind:** loss
+- **Known issue:** A successor may count a lost block's penalty towards another claim, or pay it again (G1).
+- **No test:** None is written yet.
+- **Why it is no limit:** The proof holds only while a chain can hold a payout without the ledger that made it.
 - **How it showed:** Claims got `pruned` if no disk had their block, and `claim_expired` after a spent fund or 2^22
   payments.
 - **Cause:** What the operator's loss had left unknown was held against the user.

@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** an independent check, by reading
+- **Kind:** loss
+- **Known issue:** A surety repays a stated leg that the sequencers never delivered (G52).
 - **How it showed:** Claims of receipts that an override had lost, or that a stolen key had signed, were charged to the
   chain. It was also reported as 1566.
 - **Cause:** Every missed leg counted as its chain's fault.

@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** an independent check, by reading
+- **Kind:** wrong answer
+- **Known issue:** The Ethereum interface departs from geth's in two small ways (G43).
 - **How it showed:** `eth_feeHistory` gives today's tip as past rewards, `eth_subscribe` refuses `transactionReceipts`, and
   `eth_sendRawTransactionSync` can overrun a short timeout.
 - **Cause:** Each was chosen. Wallets would copy tips that bought penalties, the receipts can be tens of megabytes a block,

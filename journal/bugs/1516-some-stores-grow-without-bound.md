@@ -2,6 +2,9 @@
 
 - **State:** open
 - **Found by:** reading the journal and the documents
+- **Kind:** slow or stopped
+- **Known issue:** An EVM chain, an archive oracle's memory, the rows that payouts add and the logs that overrides leave
+  are never pruned (G42).
 - **How it showed:** An EVM chain prunes nothing, and gets no promises at 32 GiB. An archive oracle takes 25 MB more
   memory a day. Payouts add rows beyond `max_accounts`, and an override leaves the old log. Bug 1585 is the same.
 - **Cause:** Each keeps data that nothing else has.

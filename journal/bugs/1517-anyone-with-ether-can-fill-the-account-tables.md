@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** attack
+- **Known issue:** Whoever fills the account tables makes new addresses pay 100 base fees or more (G15).
 - **How it showed:** Transfers between new accounts reach `max_accounts` in 42 minutes, and every new address was then
   refused until the operator raised it. Bug 1564 is the same.
 - **Cause:** A row costs only the base fee, and is never removed.

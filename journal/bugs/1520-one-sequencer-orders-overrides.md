@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** a review
+- **Kind:** attack
+- **Known issue:** One hostile sequencer can stop its log until an override, or keep restarted members down (G44).
 - **How it showed:** Only by reading. An override closes all chains. After the last era, no restart of most sequencers
   and no override succeeded. This file also covers bug 1571.
 - **Cause:** Settlement took both requests from any one sequencer.

@@ -2,6 +2,9 @@
 
 - **State:** open
 - **Found by:** an independent check, by reading
+- **Kind:** attack
+- **Known issue:** A stolen signing key binds for 900 blocks after its retirement, and the operator's key cannot be
+  changed (G39).
 - **How it showed:** A retired signing key binds for 900 more settlement blocks. The genesis fixes the operator's key, and
   nodes' keys are not encrypted.
 - **Cause:** A receipt does not prove when it was signed.

@@ -2,6 +2,8 @@
 
 - **State:** open
 - **Found by:** a review of the journal
+- **Kind:** broken promise
+- **Known issue:** An override breaks the promises whose legs had reached no chain (G33).
 - **How it showed:** Promises whose legs no chain had broke, and were paid although no client held a receipt.
 - **Cause:** An override starts a new log because no trusted copy of the old one is left.
 - **Fix:** None was tried. It was filed as a limit because only the lost log had those legs. But a promise with a single

@@ -2,6 +2,9 @@
 
 - **State:** open
 - **Found by:** an independent check, by reading
+- **Kind:** attack
+- **Known issue:** The operator states a leaving chain's balances, and users cannot take ether off a chain themselves
+  (G51).
 - **How it showed:** The record checks only the sum of the balances, and a chain closes without notice. That is also the
   rest of 1560.
 - **Cause:** The record holds no chain's accounts.

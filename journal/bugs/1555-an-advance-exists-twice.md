@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** an independent check, by reading
+- **Kind:** loss
+- **Known issue:** On a chain with a surety, ether that a successor counts as an advance exists twice (G51).
 - **How it showed:** A chain had paid out a penalty that only lost blocks had awarded, and the escrow still held it until
   the receipt was claimed again.
 - **Cause:** The ledger goes back, and the chain does not.

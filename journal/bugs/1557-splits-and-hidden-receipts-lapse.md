@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** an independent check, by reading
+- **Kind:** loss
+- **Known issue:** A split, or a hidden receipt whose number another promise has, must be reported within minutes (G37,
+  G48).
 - **How it showed:** A lost or hidden receipt lapsed after 300 blocks, and a split after 390, or at an override. On a quiet
   chain, a split lapsed before it could be reported. It was also reported as 1519.
 - **Cause:** The rules look back only so far.

@@ -2,6 +2,8 @@
 
 - **State:** open
 - **Found by:** an independent check, by reading
+- **Kind:** attack
+- **Known issue:** An EVM chain's credits are taken on trust.
 - **How it showed:** A false credit gets promises for legs that cannot pay. Slow contracts can also close the chain to
   others.
 - **Cause:** Only the chain runs contracts.

@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** a review of the documented limits
+- **Kind:** wrong answer
+- **Known issue:** The transaction of a promise that is broken and paid can still land. Look up each leg before you pay
+  anew (G2).
 - **How it showed:** A chain that was away for over 30 s seals its overdue blocks with their legs. A user who has paid anew
   pays twice.
 - **Cause:** The verdict comes at the deadline, whether or not the chain has sealed.

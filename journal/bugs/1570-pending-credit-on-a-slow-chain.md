@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** an independent check, by reading
+- **Kind:** slow or stopped
+- **Known issue:** No request waits over 8.5 s. So on a slow chain, one that spends a pending credit can get
+  `unavailable`.
 - **How it showed:** The documents stated both.
 - **Cause:** An EVM chain read `pending` as `latest`. No request waits over 8.5 s, whatever the chain's slot.
 - **Fix:** An EVM chain's pending balance is the latest one, plus the values of the open legs that pay it, less the most

@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** a review of the documented limits
+- **Kind:** wrong answer
+- **Known issue:** An offline check with no time of arrival accepts a key that was retired after its network was saved
+  (G7).
 - **How it showed:** `Network.Check` and `checkReceipt` accept a deadline beyond the time for which the saved signers
   are sure to bind. Bugs 92, 217 and 370 leave similar cases: an old settlement block hides an early deadline, and a
   retired key can forge a promise that lies wholly in the past.

@@ -2,6 +2,8 @@
 
 - **State:** open
 - **Found by:** a review of the documented limits
+- **Kind:** missed answer
+- **Known issue:** A call in a batch can get `exposure_limit` where a lone one gets a lower penalty.
 - **How it showed:** `acceptLowerPenalty` was off by default in a JSON-RPC batch. Bug 1144 has the other half of this
   entry.
 - **Cause:** That protected the clients of release 1, which always call in a batch.

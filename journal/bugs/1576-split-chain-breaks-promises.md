@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** a review of the guarantees
+- **Kind:** broken promise
+- **Known issue:** If for over 25 s one node of a chain reaches only the sequencers, and the other only settlement, the
+  promises of the first seconds break (G28).
 - **How it showed:** G28's limits allowed it if one node reaches only the sequencers, and the other only settlement.
 - **Cause:** No node passes legs or blocks from one side to the other.
 - **Fix:** A receipt now waits for both live nodes (bug 1577), and the node that reaches settlement waits for its
@@ -11,5 +14,5 @@
 - **Cost:** Blocks are late during the split.
 - **Test:** `TestWithoutSequencersTheTwinWithMoreLegsSealsFirst` and `TestSeeds`. `TestANodeThatReachesNoSequencerAsksItsTwinForLegs` is
   expected to fail.
-- **Known issue:** If for over 25 s one node of a chain reaches only the sequencers and the other only settlement, the promises
+- **What remains:** If for over 25 s one node of a chain reaches only the sequencers and the other only settlement, the promises
   of the first seconds break. They are paid (G28).

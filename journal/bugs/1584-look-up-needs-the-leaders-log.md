@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** a review of the documented limits
+- **Kind:** missed answer
+- **Known issue:** A look-up is `unavailable` in a stall or in overload (G54).
 - **How it showed:** A hash that the record does not settle gets no answer while the leader's log takes no entries.
 - **Cause:** A query through the log proves that the leader is current, and that no request with the transaction waits.
 - **Fix:** The stage no longer rests on the gateway's clock; see bug 1141.

@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** an independent reading of the guarantees' limits, at `16cebb7f`
+- **Kind:** slow or stopped
+- **Known issue:** A lying chain can keep restarted sequencers down until `admin waive`. So can a dead one, if a gateway
+  is down or restarts with them (G26).
 - **How it showed:** Two lying chains always kept them down, and one did if an anchor was lost.
 - **Cause:** Those reports were believed without a voucher.
 - **Fix:** If the gateways prove that no signed promise is lost, only vouchers count, whatever the anchors hold. Without

@@ -2,6 +2,8 @@
 
 - **State:** open
 - **Found by:** reading the journal and the documents
+- **Kind:** slow or stopped
+- **Known issue:** A waiting request can be admitted after its client has left (G10).
 - **How it showed:** A request may wait in the book for 8.5 s, also once its connection has closed. G10 says so.
 - **Cause:** Nothing tells the book that the client has gone.
 - **Fix:** None was kept. In [a patch](../withdrawing-waiting-requests.patch), the gateway puts a withdrawal into the

@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** attack
+- **Known issue:** Hundreds of addresses that keep their connections busy can get newcomers turned away (G57).
 - **How it showed:** About 360 addresses that kept every connection busy kept most new ones out.
 - **Cause:** A busy connection makes room only if it can be kept for its answers
   ([1071](1071-too-many-closing-connections-lose-answers.md)). The busy addresses used up that room by replacing their

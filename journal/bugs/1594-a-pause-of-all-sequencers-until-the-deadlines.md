@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** an independent review of the tests
+- **Kind:** broken promise
+- **Known issue:** If all sequencers are paused for over 25 s, the promises that they had just decided, and not yet
+  signed, can break (G19).
 - **How it showed:** While followers deliver the legs, promises that were decided and unsigned at any pause could break,
   and the judge passed that. 299 did in 150 seeds.
 - **Cause:** Their legs had not left, and the chains sealed by their clocks.

@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** an independent review of the tests
+- **Kind:** loss
+- **Known issue:** Once most members have lost data, a successor can misplace ether (G51).
 - **How it showed:** The members and oracles went back to before a penalty that its owner had paid out. The plan asked
   for `--misplace-ether`. The simulation gave that flag whenever asked, and then left the sum of payouts unchecked.
 - **Cause:** A chain's header lists its payouts, but not the penalties that they came from. That ether exists twice
@@ -14,5 +16,5 @@
   account's unlisted penalties must be, to the wei, those of some of its unanswered requests. Lateness is judged by the
   old record wherever a reader saw the block become final, and the other legs are counted.
 - **Test:** `TestASuccessorPutsAllEtherWhereItBelongs` is expected to fail.
-- **Known issue:** If the end of the record is on no disk, a successor may be unable to put all ether where it belongs.
+- **What remains:** If the end of the record is on no disk, a successor may be unable to put all ether where it belongs.
   The plan lists each case, and goes on only with `--misplace-ether`.

@@ -2,6 +2,8 @@
 
 - **State:** open
 - **Found by:** the simulation of whole nodes, once its judge was strict
+- **Kind:** slow or stopped
+- **Known issue:** For seconds after wrong clocks or a long partition, a ready network can give `chain_lagging`.
 - **How it showed:** After all clocks had gone back by 5 s, every node was ready and a bundle had its promise. Users
   then got `chain_lagging` for another second. After a split of 45 s, with settlement blocks of 3 s, they got it for 3.1
   s.
@@ -13,5 +15,5 @@
   node's stop for damage that it finds late stays a fault (G24), and is counted. A [trial](../waits-tried.md) ended the
   wait after the clocks, and gave up a bound on which recoveries rely.
 - **Test:** `TestANetworkThatHasSettledServesWithinHalfASecond` is expected to fail.
-- **Known issue:** For a few seconds after wrong clocks or a long partition, requests may get `chain_lagging` although
+- **What remains:** For a few seconds after wrong clocks or a long partition, requests may get `chain_lagging` although
   every node is ready.

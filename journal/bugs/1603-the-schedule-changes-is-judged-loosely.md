@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** an independent review of the tests
+- **Kind:** weak test
+- **Known issue:** The schedule `changes` is judged loosely.
+- **No test:** It is a weakness of a schedule that `make test` does not play.
 - **How it showed:** Its 500 ms do not bind the checker's own clients. Its rule for G30 left out early spends and the
   bench's refusals. Any miss within 2 s of the outage passed.
 - **Cause:** The rules were widened after failing runs.
@@ -13,4 +16,4 @@
   of its requests as accept only the next block. The schedule was played so at 400 requests a second, and not at full load.
 - **Cost:** none
 - **Test:** `failingChanges` in `e2e/check/changes_test.go` has a case for each rule.
-- **Known issue:** The fault schedule `changes` does not enforce G18 and G30 for every client.
+- **What remains:** The fault schedule `changes` does not enforce G18 and G30 for every client.

@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** reading the fix of bug 1331
+- **Kind:** missed answer
+- **Known issue:** The look-up of an unknown hash is `unavailable` on a pruned network with an oracle that has been down
+  since the gateway started (G28).
 - **How it showed:** `keelhaul_getTransactionStatus` gave null before. A statement from the start, which said `pruned`, is
   `unavailable` too.
 - **Cause:** The fixes of bugs 1331 and 1346 wait for any oracle that may be an archive, and a gateway cannot tell which

@@ -2,6 +2,8 @@
 
 - **State:** open
 - **Found by:** an independent check
+- **Kind:** wrong answer
+- **Known issue:** An EVM chain's headers show a constant gas limit.
 - **How it showed:** After a change to 20 million, the named block and the next showed 2 billion.
 - **Cause:** Every header has that limit, so that no block is over half full, and the base fee stays.
 - **Fix:** None was kept. [A patch](../true-header-gas-limit.patch) puts the chain's limit into its headers, and was run

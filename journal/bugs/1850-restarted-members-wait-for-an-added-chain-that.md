@@ -1,7 +1,11 @@
 # 1850. Restarted members wait for an added chain that has never run
 
-- **State:** limit
+- **State:** open
 - **Found by:** seeds 126 and 45294121840282 of the simulation of whole nodes
+- **Kind:** slow or stopped
+- **Known issue:** If most members restart, they wait for every sequencer, oracle and node of a chain, or for `admin
+  waive`. That includes an added chain that has never run (G22).
+- **Why it is no limit:** The proof holds only while no member can show that its disk has forgotten nothing.
 - **How it showed:** In about one seed of 200, most members restarted between `add-chain` and the first start of its
   node, and settlement stayed down.
 - **Cause:** Since the fix of 522, they wait for every node that could know of later blocks.

@@ -2,6 +2,8 @@
 
 - **State:** open
 - **Found by:** an independent check, by reading
+- **Kind:** slow or stopped
+- **Known issue:** A successor from an old backup serves only once its chains have sealed a block for each slot since.
 - **How it showed:** A chain that goes back seals an empty block for each slot since, and gets no promise meanwhile.
 - **Cause:** The predecessor may have promised any block up to its end.
 - **Fix:** None was tried.

@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** an independent check, by reading
+- **Kind:** wrong answer
+- **Known issue:** A request with a distant expiry gets `expired` although an override has lost a broken promise for it
+  (G10).
 - **How it showed:** The answer said that no copy had been admitted, though its sender may hold a receipt. None of its
   transactions was in a block.
 - **Cause:** `checkNeverPromised` took the record for complete.

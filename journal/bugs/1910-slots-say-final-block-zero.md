@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** an independent check
+- **Kind:** wrong answer
+- **Known issue:** A gateway that has heard neither a leader nor an oracle gives the `finalBlock` 0.
 - **How it showed:** A gateway was back before any leader or oracle.
 - **Cause:** It gives a block that it does not know as 0. On a network older than five minutes, it then also gave the
   `openBlock` 1.

@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** slow or stopped
+- **Known issue:** Large batches that wait in the book hold up their client's other large ones, and in the SDK all its
+  calls.
 - **How it showed:** 48 batches of over 16 KiB that wait in the book hold up the client's other requests. So do smaller
   ones where no WebSocket can be opened.
 - **Cause:** The fix of [1142](1142-waiting-batches-take-all-turns.md) shares a WebSocket only among small batches,

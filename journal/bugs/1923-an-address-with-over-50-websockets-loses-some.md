@@ -2,6 +2,8 @@
 
 - **State:** open
 - **Found by:** reading the journal and the documents
+- **Kind:** slow or stopped
+- **Known issue:** An address with over 50 WebSockets can lose some when a chain falls silent (G57).
 - **How it showed:** It is what the fix of [405](405-silent-chain-closes-other-sockets.md) left.
 - **Cause:** For 500 ms a silent chain looks healthy. The address's polls then fill its 100 connections, and idle
   WebSockets go first.

@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** slow or stopped
+- **Known issue:** A silent gateway can hold a finished Node.js program for 10 s.
 - **How it showed:** It is what the fixes of [1260](1260-silent-gateway-keeps-node-alive.md) and of bug 471 left.
 - **Cause:** `fetch` does not end a TLS handshake when its call is aborted, and the read of an aborted wait runs to its
   end.

@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** an independent check
+- **Kind:** wrong answer
+- **Known issue:** A successor from a backup reopens a chain that release 4's tool has paused, unless a later release's
+  `backup` or `finish-upgrade` has run since.
 - **How it showed:** By reading. The changelog also did not say that the upgrade ends open filters.
 - **Cause:** A backup has no pauses, and that tool writes no notes.
 - **Fix:** `finish-upgrade` and `backup` note the pauses that the leader shows, and the end of a noted one.

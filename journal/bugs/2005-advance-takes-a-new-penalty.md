@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** an independent tester
+- **Kind:** loss
+- **Known issue:** On a chain with a surety, a successor's advance takes the account's next penalties (G51).
 - **How it showed:** The verdict said that 0.042 ether were paid, and the balance was 0.
 - **Cause:** Any payment settled an advance, even one that could repeat nothing. The lost verdict was on a leg that landed
   late, so its claim settled nothing.

@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** an independent tester
+- **Kind:** loss
+- **Known issue:** In a successor, an advance can take the penalty of another old promise than the one that it came from
+  (G1).
 - **How it showed:** Two promises broke, and one was paid. The first had landed late, so it read honored in the successor.
 - **Cause:** Any penalty of a predecessor counted as the repeat of the lost one.
 - **Fix:** A promise with a leg that was due after the payout settles no advance. The inheritance gives that time, so

@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** an independent tester
+- **Kind:** slow or stopped
+- **Known issue:** While no oracle answers, a late request can get `unavailable` instead of `expired`, as on an upgraded
+  network. That holds up a client for 10 s, if it or the leader is of release 4.
 - **How it showed:** With both oracles killed, a request whose block had closed got `unavailable`, and the payments
   behind it became late too. Release 4 said `expired` at once.
 - **Cause:** Since bug 1325, `expired` needs a search of the record. The clients repeat `unavailable` for 10 s, and hold

@@ -2,6 +2,9 @@
 
 - **State:** open
 - **Found by:** an independent tester
+- **Kind:** slow or stopped
+- **Known issue:** On an EVM chain with slots of 4 s or more, the estimate of a payment to a new address can wait so
+  long that its wallet's next transaction gets `nonce_too_high` (G43).
 - **How it showed:** On an EVM chain with slots of 4 s or more, a wallet called a contract, and then sent a payment to a
   new address together with another call. That call got `nonce_too_high`. Release 4 took it.
 - **Cause:** The payment's estimate waits for the first call's block, which may create the recipient. The book waits

@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** a randomized test
+- **Kind:** loss
+- **Known issue:** A successor can return a surety that was paid out, from a removed chain's lost balances (G51).
 - **How it showed:** A guarantor who had paid its returned surety out got it again, from the escrow or from others' lost
   balances.
 - **Cause:** The recovery prepaid that payout, and only the first block released the surety.

@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** an independent tester
+- **Kind:** loss
+- **Known issue:** A successor can refund a set-off twice, from a removed chain's lost balances (G51).
 - **How it showed:** Two users with 3,000 ether each got 4,000 and 2,000.
 - **Cause:** The fix of 2082 filled a balance up again that its owner had paid on.
 - **Fix:** The proven refunds come first. They leave out the payouts whose nonces follow the last one to the removed chain.

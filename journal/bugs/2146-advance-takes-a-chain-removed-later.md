@@ -2,6 +2,9 @@
 
 - **State:** open
 - **Found by:** an independent tester
+- **Kind:** loss
+- **Known issue:** In a successor, an advance can take the balance of a chain that lost blocks removed after its payout
+  (G51).
 - **How it showed:** Lost blocks had removed two chains, and only the second one's balances survived. A user had paid out
   its 1,000 ether from the first, and got 0 of its 1,000 from the second.
 - **Cause:** Known balances settle an advance before lost ones do. No disk says when a balance came back.

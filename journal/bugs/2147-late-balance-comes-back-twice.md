@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** a randomized test
+- **Kind:** loss
+- **Known issue:** A successor can return a balance that its owner had paid out, at other users' cost (G51).
 - **How it showed:** An owner on a removed chain with a surety gained 219 wei from the escrow.
 - **Cause:** Another's advance had held a part of its balance back, so the escrow prepaid its payout. That part came later
   all the same.

@@ -2,6 +2,8 @@
 
 - **State:** open
 - **Found by:** an independent tester
+- **Kind:** wrong answer
+- **Known issue:** A successor can pause a chain again that release 4's tool has resumed.
 - **How it showed:** This release's `backup` noted a pause, and release 4's tool ended it. The successor paused the chain.
   `status` shows that, and `admin resume` ends it.
 - **Cause:** That tool writes no notes. A note prevails over logs that are lost, or that end within 60 s of it.

@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** an independent check
+- **Kind:** wrong answer
+- **Known issue:** A leader whose clock is slow admits a request up to one slot after its expiry. Chains that are over
+  an hour slow let it admit any (G29).
 - **How it showed:** With the chains' clock 9 s slow, requests were admitted up to 6 s after their expiry by the
   leader's own clock (A12, G29).
 - **Cause:** The book capped its time by the chains' clocks, so that a fast leader could not make later requests expire

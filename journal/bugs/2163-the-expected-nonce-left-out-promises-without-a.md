@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** an independent check
+- **Kind:** wrong answer
+- **Known issue:** While neither a leader nor the node that holds a sender's legs answers, `expectedNonce` can be too
+  low (G11).
 - **How it showed:** With all sequencers down, `nonce_too_low` named the nonce 1, although 1 to 3 were promised, and
   landed later (G11).
 - **Cause:** The gateway then knew only the nonce after the shown blocks. Since seals wait for the sequencers, promised

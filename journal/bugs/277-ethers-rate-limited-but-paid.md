@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** an independent tester
+- **Kind:** wrong answer
+- **Known issue:** Over its rate limit, ethers can report a failure for a payment that is made (G43).
 - **How it showed:** `broadcastTransaction` threw `rate_limited`, though the transaction was promised and landed.
 - **Cause:** Bug 248 by another path. At the edge of the limit, `eth_blockNumber` or `eth_chainId` was refused, and the
   send in the next message passed.

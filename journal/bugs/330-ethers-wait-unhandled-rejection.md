@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** an independent tester, as a lead
+- **Kind:** wrong answer
+- **Known issue:** ethers can end its process in a long outage (G43).
 - **How it showed:** The chain was killed just as ethers saw a new block. Its poll for the receipt got `unavailable`,
   which became an unhandled rejection. With 20 busy wallets and two kills at other instants, there was none.
 - **Cause:** ethers 6 catches no error of `eth_getTransactionReceipt` while it waits, whatever the node. It asks after

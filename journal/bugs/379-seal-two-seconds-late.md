@@ -2,6 +2,8 @@
 
 - **State:** open
 - **Found by:** an independent tester
+- **Kind:** slow or stopped
+- **Known issue:** A block whose legs cannot reach its chain is sealed only just before its deadline.
 - **How it showed:** The leader was cut off from the chains, and the followers heard them 5 s late. A chain got the
   followers' Pings, but no answer to its pulls. One seal was 2 s late, which saved no promise.
 - **Cause:** The fix of bug 315 held a seal back for a whole slot whenever a Ping had announced legs. Its case was a

@@ -2,6 +2,9 @@
 
 - **State:** partly fixed
 - **Found by:** an independent tester
+- **Kind:** slow or stopped
+- **Known issue:** A failover takes up to 6.5 round trips between the sequencers, and so over 3 s if those exceed 450
+  ms. So does a sudden rise of all round trips to about 900 ms (G17).
 - **How it showed:** One follower heard the other sequencers 450 ms late, and the leader was killed. Nobody got a
   receipt until the delay ended, 10 s later.
 - **Cause:** Both survivors campaigned again before a vote could come back. And Raft's own check of the quorum deposed a
@@ -13,5 +16,5 @@
 - **Cost:** none
 - **Test:** `TestAnElectionWaitsForAVoteOverASlowLink` and `TestAFailoverOverASlowLinkTakesAtMostThreeSeconds`.
   `TestAFailoverOverRoundTripsOfHalfASecondTakesAtMostThreeSeconds` is expected to fail.
-- **Known issue:** A failover takes up to 6.5 round trips between the sequencers, and so over 3 s if those exceed 450
+- **What remains:** A failover takes up to 6.5 round trips between the sequencers, and so over 3 s if those exceed 450
   ms. A sudden rise to about 900 ms on all links holds requests up for over 3 s too.

@@ -10,3 +10,4 @@
 - **Cost:** none
 - **Test:** None. The test against a gateway of e44c46c is deleted.
 - **Limit:** A client needs gateways of its own release or the one before. Upgrade the gateways before the clients.
+- **Checked again:** The fault lies in gateways from before the first release, which no later program can change.

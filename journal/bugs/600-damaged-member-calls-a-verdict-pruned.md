@@ -2,6 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** the simulation of whole nodes, with seed 187 at `60bcabc1`
+- **Kind:** wrong answer
+- **Known issue:** A block that every copy has lost is `unavailable` for ever, with no error of its own (G40).
 - **How it showed:** A running member's file of the record was cut to 512 bytes. The member filled one hole and stayed
   ready. Later it answered `pruned` for the verdict on an early promise, all through 30 s of asking, although it had
   pruned nothing.

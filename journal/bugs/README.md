@@ -5,10 +5,20 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
-[known issues](../../README.md#known-issues) say what remains of each. `go test ./docs -rewrite` writes this index.
+A bug's file is the only place to edit: `go test ./docs -rewrite` writes this index, the
+[known issues](../../docs/known-issues.md) and the README's list from these fields. Run it after a merge too, since it
+overwrites any conflict in what it writes.
 
-Of 978 bugs, 876 are fixed, 15 are limits, 59 are partly fixed and 28 are open.
+| field | what it holds |
+| --- | --- |
+| State | `fixed`, `partly fixed`, `open` or `limit`. A *limit* has a proof in its file that no fix exists, or lies in another program. It is no known issue, and the manual states it where a user would meet it. |
+| Kind | For a bug that is open or partly fixed: `loss`, `wrong answer`, `broken promise`, `slow or stopped`, `missed answer`, `attack` or `weak test`. |
+| Known issue | For such a bug: what a user can still meet, with the guarantees that it breaks. |
+| No test | For such a bug, if no test names it in `knownbug.Expect`: why none does. |
+
+The command removes the last three from a bug that is no longer open.
+
+<!-- generated by go test ./docs -rewrite -->
 
 | number | bug | state |
 | --- | --- | --- |
@@ -113,219 +123,48 @@ Of 978 bugs, 876 are fixed, 15 are limits, 59 are partly fixed and 28 are open.
 | 99 | [After the sequencers were away for 30 s, the book counts honored promises as lost](099-losses-that-were-never-paid.md) | fixed |
 | 100 | [If a settlement block covers more than eight slots, healthy senders get `sender_recovering`](100-short-slots-stop-senders.md) | fixed |
 | 101 | [A nearly full block can never be read with its transactions](101-full-block-unreadable.md) | fixed |
-| 1010 | [A bound transfer to the deposit vault is paid as a split](1010-bound-deposit-farms-splits.md) | fixed |
-| 1011 | [A deposed leader can hide a new promise from a look-up](1011-deposed-leader-hides-a-promise.md) | fixed |
 | 102 | [The refusal of a bundle names a nonce or a price with which the next request is refused again](102-bundle-refusals-mislead.md) | fixed |
 | 103 | [On a damaged record, `archive` says "up to date" and `replay` judges only a part](103-damaged-record-archived-as-up-to-date.md) | fixed |
 | 104 | [`keelhaul archive` says that blocks were pruned, though two members hold them](104-archive-says-pruned-falsely.md) | fixed |
-| 1040 | [A gateway calls a new chain unknown after an outage of the sequencers](1040-new-chain-called-unknown.md) | fixed |
-| 1041 | [Under heavy load, a gateway drops the receipts of requests that have waited](1041-shared-batch-loses-its-tree.md) | fixed |
-| 1042 | [Just after a chain's removal, a wallet's resend of a paid leg is refused](1042-resend-refused-after-removal.md) | fixed |
-| 1043 | [Finishing an upgrade closes every chain for up to a slot](1043-finishing-an-upgrade-closes-chains.md) | fixed |
-| 1044 | [A wallet's resend of a promised leg is refused if the leader falls silent](1044-resend-refused-on-a-silent-leader.md) | fixed |
 | 105 | [After a `replace`, `status` reports health although one host has the old addresses](105-status-misses-stale-addresses.md) | fixed |
 | 106 | [`status` reports health while every request is refused for lack of collateral](106-status-healthy-without-collateral.md) | fixed |
 | 107 | [`status` reports a stopped network as healthy if another runs on the same ports](107-status-reports-another-network.md) | fixed |
-| 1070 | [A bench that falls behind reports an outage of a network that serves](1070-bench-blames-gateways-for-its-own-lag.md) | fixed |
-| 1071 | [Calls lose their answers when too many busy connections are closing](1071-too-many-closing-connections-lose-answers.md) | fixed |
 | 108 | [If one follower's fsync is slow, no leader is elected](108-slow-fsync-no-leader.md) | partly fixed |
 | 109 | [A leader that is cut off from the gateways keeps the lead](109-leader-cut-from-gateways.md) | fixed |
 | 110 | [A silent source of a checkpoint stops service for over 5 s](110-silent-checkpoint-source.md) | fixed |
-| 1100 | [A look-up says `broken` for a transaction that has a newer promise](1100-broken-hides-a-newer-promise.md) | fixed |
-| 1101 | [Another's chain can run without the surety that it should need](1101-chain-escapes-its-surety.md) | fixed |
-| 1102 | [A chain's two nodes seal different blocks if one misses a payout](1102-cut-off-twin-misses-a-payout.md) | partly fixed |
-| 1103 | [Three fault tests allow more than they should](1103-three-judges-allow-too-much.md) | fixed |
-| 1104 | [On a busy host, the rolling upgrade refused a few requests](1104-upgrade-refuses-on-a-busy-host.md) | fixed |
 | 111 | [A disk stall on an oracle or a settlement member freezes its whole HTTP port](111-stall-freezes-http-port.md) | fixed |
 | 112 | [After a stop, service stays down for a minute for each day of the stop](112-long-stop-keeps-service-down.md) | fixed |
-| 1120 | [On a busy host, requests waited 2 s in a gateway while the leader had room](1120-budget-starves-a-gateway.md) | fixed |
 | 113 | [`keelhaul up` cannot resume a network in which a chain is paused](113-up-never-resumes-with-paused-chain.md) | fixed |
-| 1130 | [A successor repeats or loses payouts, and gives bonds and sureties to the escrow](1130-successor-misplaces-ether.md) | fixed |
-| 1131 | [Ether that is sent to the deposit vault unannounced is lost](1131-vault-swallows-ether.md) | fixed |
-| 1132 | [A removed chain's balances are lost](1132-removed-chain-loses-balances.md) | fixed |
-| 1133 | [An added chain repeats the genesis allocation](1133-added-chain-makes-ether.md) | fixed |
-| 1134 | [A founding or changed chain has another's fee recipient, and no surety](1134-recipient-without-a-surety.md) | fixed |
 | 114 | [A small `tuning.silence_limit` stops every promise](114-silence-limit-stops-service.md) | fixed |
-| 1140 | [A resend of a paid request gets `unknown_chain` once its chain is forgotten](1140-paid-resend-gets-unknown-chain.md) | fixed |
-| 1141 | [A look-up's stage goes back from `included` to `promised`](1141-included-goes-back-to-promised.md) | fixed |
-| 1142 | [Batches that wait in the book take all of a client's turns](1142-waiting-batches-take-all-turns.md) | fixed |
-| 1143 | [Too many relayed reads cost a client its connection, and its other answers](1143-relayed-reads-cost-a-connection.md) | fixed |
-| 1144 | [The first read of an account 128 full blocks back could get `unavailable`](1144-first-deep-read-times-out.md) | fixed |
 | 115 | [Resent wallet transactions are requested again strictly one at a time](115-resends-answered-one-by-one.md) | fixed |
 | 116 | [One unreadable spot in the leader's old log keeps a follower from catching up](116-unreadable-log-blocks-catch-up.md) | fixed |
-| 1160 | [A wallet's spent nonce gets `outcome_unknown` during a chain's restart](1160-spent-nonce-unknown-in-a-restart.md) | fixed |
-| 1161 | [A file that loses its end under a running node is repaired one block a second](1161-cut-file-is-repaired-one-block-a-second.md) | fixed |
 | 117 | [A chain on an empty or old disk stays down for as long as one follower is cut off](117-rebuild-stuck-on-follower.md) | fixed |
 | 118 | [A chain on an empty disk never comes back if one old block is damaged on settlement's leader](118-chain-rebuild-asks-only-the-leader.md) | fixed |
-| 1180 | [A gateway that has just started refuses some requests](1180-restarted-gateway-refuses.md) | fixed |
 | 119 | [Once a network has been stopped for hours, a chain that later loses its disk can never rebuild](119-rebuild-after-long-stop.md) | fixed |
 | 120 | [With a small `log_mib`, a follower fetches checkpoint after checkpoint](120-small-log-catch-up.md) | fixed |
-| 1200 | [Polls of one filter that overlap report the same blocks](1200-overlapping-polls-repeat-blocks.md) | fixed |
 | 121 | [While one chain is down, the sequencers' `copies` log grows without bound](121-dead-chain-fills-disks.md) | fixed |
 | 122 | [A follower whose disk stalls grows without bound](122-stalled-follower-memory.md) | fixed |
 | 123 | [Lowering `log_mib` does not bring back sequencers whose disks are full](123-full-disk-does-not-recover.md) | fixed |
 | 124 | [After `log_mib` is lowered, the log stays at about 200 MiB](124-lowering-log-mib-frees-little.md) | fixed |
-| 1240 | [A wallet's first call got "already known" after all sequencers had restarted](1240-first-call-already-known.md) | fixed |
-| 1241 | [After a short partition, a chain's blocks become final a second late](1241-finality-resumes-late.md) | fixed |
-| 1242 | [A gateway on a slow link found no promise for a transaction that had one](1242-slow-link-hides-a-promise.md) | fixed |
 | 125 | [A stranger's idle connections to a node's two ports crash it](125-two-ports-take-all-descriptors.md) | fixed |
-| 1250 | [A contract that destroys itself cuts every balance of a leaving chain](1250-destroyed-contract-cuts-all-balances.md) | fixed |
-| 1251 | [A successor makes ether without asking](1251-successor-doubles-a-removed-chain.md) | fixed |
-| 1252 | [remove-chain raises false alarms](1252-false-alarms-of-remove-chain.md) | fixed |
 | 126 | [Whoever runs an oracle can crash all three sequencers with its node token](126-oracle-token-kills-nodes.md) | fixed |
-| 1260 | [A silent gateway keeps a finished Node.js program alive](1260-silent-gateway-keeps-node-alive.md) | fixed |
-| 1261 | [A shared WebSocket that fails is not tried again while requests wait](1261-shared-websocket-is-dialed-once.md) | fixed |
-| 1262 | [Polls of one filter can stall a chain's reads, and an unknown filter's logs panic](1262-lock-of-a-filter-stalls-reads.md) | fixed |
 | 127 | [Reads of the pending nonce bypass the load shedder, and drive its capacity below zero](127-nonce-flood-wedges-gateway.md) | fixed |
 | 128 | [A subscription keeps up to 1 MiB of its parameters, uncharged](128-subscriptions-keep-uncharged-memory.md) | fixed |
 | 129 | [A stranger's 40 TLS handshakes a second keep a restarted follower or gateway out for 17 s or more](129-costly-handshakes-lock-out-peers.md) | fixed |
 | 130 | [Anyone can use up a sender's rate at a quiet gateway, by repeating its requests](130-repeats-use-up-senders-rate.md) | fixed |
-| 1300 | [A leader that woke from a pause made a chain with a standby seal short](1300-resumed-leader-makes-a-chain-seal-short.md) | fixed |
-| 1301 | [A backup whose link dropped reported success without an EVM chain's blocks](1301-cut-backup-succeeds.md) | fixed |
-| 1302 | [A new member counted as caught up without its copy of an added chain](1302-new-member-lacked-an-added-chain.md) | fixed |
-| 1303 | [`remove-member` removed a chain's last copy](1303-last-copy-of-a-chain-removed.md) | fixed |
-| 1304 | [After a failed fsync, a restarted node took unwritten data for durable](1304-failed-fsync-is-taken-for-durable.md) | fixed |
-| 1305 | [A payout was refused with `block_full`, and made all the same](1305-refused-payout-is-made.md) | fixed |
-| 1306 | [A payout that the client reported as refused was made afterwards](1306-refused-payout-is-made-later.md) | fixed |
-| 1307 | [The example bridge credited a deposit that reverted](1307-bridge-credits-reverted-deposit.md) | fixed |
-| 1308 | [A successor never paid undone promises that only an archive had](1308-undone-promises-in-an-archive-are-unpaid.md) | fixed |
-| 1309 | [`recover` took its own old result for one that had never run](1309-recover-takes-its-old-result-for-unstarted.md) | fixed |
 | 131 | [In the TypeScript SDK, one call with `data: null` ends the process](131-typescript-bad-call-kills-process.md) | fixed |
-| 1310 | [A moved member's old directory and anchor proved a false end](1310-moved-members-anchor-proves-a-false-end.md) | fixed |
-| 1311 | [The escrow could leave a successor before old receipts were claimed](1311-escrow-leaves-a-successor-before-old-claims.md) | fixed |
-| 1312 | [A successor said "the fund is spent" while its escrow was full](1312-fund-ignores-later-deposits.md) | fixed |
-| 1313 | [A second recovery ignored the copies of inherited blocks](1313-second-recovery-ignores-inherited-blocks.md) | fixed |
-| 1314 | [A deposit that was repeated in a successor was paid twice](1314-deposit-repeated-in-a-successor.md) | fixed |
-| 1315 | [A new group lacked the blocks that only an archive had](1315-new-group-drops-archived-blocks.md) | fixed |
-| 1316 | [An oracle that lost the oldest file of its record called those blocks pruned](1316-lost-first-file-reads-as-pruned.md) | fixed |
-| 1317 | [A `set-chain` during a long outage of the chain overrode all later ones for as long again](1317-set-chain-in-an-outage-outlasts-later-ones.md) | fixed |
-| 1318 | [A chain that missed settlement around a `set-chain` paid its fees to the old recipient](1318-cut-off-chain-pays-the-old-recipient.md) | fixed |
-| 1319 | [`remove-chain` destroyed ether in a contract that the credits had missed](1319-removal-overlooks-a-contracts-ether.md) | fixed |
 | 132 | [One wrong field in `keelhaul_network` crashes the program that uses the Go client](132-go-panics-on-lying-gateway.md) | fixed |
-| 1320 | [A transfer to the fee vault of a simulated chain was promised and lost](1320-transfer-to-fee-vault-is-lost.md) | fixed |
-| 1321 | [A bundle that had landed was told to name a later block](1321-paid-bundle-gets-block-full.md) | fixed |
-| 1322 | [A bound leg that was promised or final got `bundle_required`](1322-bound-leg-gets-bundle-required.md) | fixed |
-| 1323 | [After an override, the repeat of a final request was refused](1323-paid-request-refused-after-an-override.md) | fixed |
-| 1324 | [Two equal payouts were both confirmed, and one was made](1324-equal-payouts-confirmed-one-made.md) | fixed |
-| 1325 | [A request whose penalty was paid later got `expired`](1325-admitted-request-called-expired.md) | fixed |
-| 1326 | [After `recover`, every pruned transaction read as null](1326-recover-forgets-pruned-transactions.md) | fixed |
-| 1327 | [One flipped bit made pruned transactions read as null](1327-damaged-index-denies-transactions.md) | fixed |
-| 1328 | [Pruning on a full disk made final transactions read as null](1328-pruning-on-a-full-disk-denies-transactions.md) | fixed |
-| 1329 | [`remove-standby` removed a chain's only working node](1329-remove-standby-took-the-working-node.md) | fixed |
 | 133 | [`keelhaul verdict` and `claim` ignore Ctrl-C and SIGTERM while they wait for standard input](133-commands-ignore-signals.md) | fixed |
-| 1330 | [A chain that was cut off from settlement answered `latest` without a final payment](1330-latest-is-older-than-the-final-block.md) | fixed |
-| 1331 | [A look-up went final, null, final while an oracle restarted](1331-look-up-null-while-the-archive-is-away.md) | fixed |
-| 1332 | [A successor gave null for inherited promises](1332-successor-denies-inherited-promises.md) | fixed |
-| 1333 | [A request for the next block only was executed in a later one](1333-a-request-for-the-next-block-only-was.md) | partly fixed |
-| 1334 | [A waiting request with a first block lost its last](1334-a-waiting-request-with-a-first-block-lost.md) | fixed |
-| 1335 | [In the SDK, a second `outcome_unknown` had no `options`](1335-second-unknown-loses-options.md) | fixed |
-| 1336 | [`eth_sendBundle` ignored `revertingTxHashes` on an EVM chain](1336-bundle-that-permits-no-revert.md) | fixed |
-| 1337 | [A gateway that was cut off hid an added chain from clients](1337-a-gateway-that-was-cut-off-hid-an.md) | fixed |
-| 1338 | [`keelhaul payout --json` exited with 1 after it had paid](1338-payout-made-but-exits-1.md) | fixed |
-| 1339 | [The flags that `send` printed for a resend failed once the chain had left](1339-resend-fails-after-chain-left.md) | fixed |
 | 134 | [A leader that can send but no longer hears its followers leaves a gap of up to 0.7 s](134-deaf-leader-gap.md) | fixed |
-| 1340 | [The stream of receipts skipped its first promises](1340-the-stream-of-receipts-skipped-its-first-promises.md) | fixed |
-| 1341 | [After a lost disk, `eth_getLogs` from `earliest` lacked the older events](1341-earliest-after-a-lost-disk.md) | fixed |
-| 1342 | [With a standby, a filter was called forgotten while its node was only slow](1342-filter-forgotten-beside-a-standby.md) | fixed |
-| 1343 | [A filter of final logs lost events](1343-filter-of-final-logs.md) | fixed |
-| 1344 | [A subscription to logs ignored its range](1344-subscription-ignores-its-range.md) | fixed |
-| 1345 | [A statement had a penalty without its promise](1345-statement-drops-a-claimed-promise.md) | fixed |
-| 1346 | [A statement said `pruned` although an archive had its period](1346-statement-pruned-although-archived.md) | fixed |
-| 1347 | [A statement gave an honored promise the status `unknown`](1347-statement-calls-a-promise-unknown.md) | fixed |
-| 1348 | [A look-up gave the old promise of a leg that was promised anew](1348-look-up-gives-the-older-promise.md) | fixed |
-| 1349 | [A broken transaction read as null after 72 s](1349-broken-transaction-reads-null.md) | fixed |
 | 135 | [A wallet's repeat can wait 8 s for `outcome_unknown`](135-wallet-answer-after-5s.md) | fixed |
-| 1350 | [Without settlement, the resend of a final payment got `unavailable`](1350-final-payment-gets-unavailable.md) | fixed |
-| 1351 | [A replaced transaction was told to wait a slot or two](1351-replaced-transaction-gets-sender-recovering.md) | fixed |
-| 1352 | [A refusal's `expectedNonce` counted a leg that had missed](1352-expected-nonce-counts-a-missed-leg.md) | fixed |
-| 1353 | [`keelhaul_slots` said `finalBlock: 0` while no leader was heard](1353-final-block-zero-without-a-leader.md) | fixed |
-| 1354 | [A chain's new node took pruned blocks for lost ones](1354-new-node-takes-pruned-blocks-for-lost.md) | fixed |
-| 1355 | [The wait for a credited payout failed with `pruned` after 16 more](1355-credited-payout-ends-in-pruned.md) | fixed |
-| 1356 | [A request that spent a pending payout was refused if over 64 waited](1356-spend-of-the-65th-payout-is-refused.md) | fixed |
-| 1357 | [The `latest` balance of an EVM chain could not be spent at once](1357-latest-balance-cannot-be-spent.md) | fixed |
-| 1358 | [`status` was green while links that a failover needs were cut](1358-status-green-with-spare-links-cut.md) | fixed |
-| 1359 | [`status` was green with a `network.toml` with which no node could restart](1359-status-green-though-none-can-restart.md) | fixed |
 | 136 | [When a gateway sends a frame again, a sender's earlier request can be admitted after its later one](136-resend-admits-out-of-order.md) | fixed |
-| 1360 | [Nothing warned that the gateways' certificates for HTTPS expire](1360-https-certificates-expired-unannounced.md) | fixed |
-| 1361 | [`recover` took the predecessor's archive for the successor's](1361-predecessors-archive-forces-a-successor.md) | fixed |
-| 1362 | [A deposit whose nonce was used was awaited for ever, and blocked the next](1362-dead-deposit-blocks-the-next.md) | fixed |
-| 1363 | [`remove-chain` called the pending payouts of a chain that was down lost](1363-removal-calls-pending-payouts-lost.md) | fixed |
-| 1364 | [A contract's `pending` nonce was always 0](1364-pending-nonce-of-a-contract.md) | fixed |
-| 1365 | [`follow chain --account` showed ether that a contract had paid out](1365-follower-shows-spent-ether.md) | fixed |
-| 1366 | [The suggested fee ignored the price of unpaid gas](1366-suggested-fee-ignores-unpaid-gas.md) | fixed |
-| 1367 | [A call after its contract's promised creation was estimated as a transfer](1367-estimate-ignores-a-promised-creation.md) | fixed |
-| 1368 | [An EVM chain estimated a transaction that it would refuse](1368-estimate-of-a-refused-transaction.md) | fixed |
-| 1369 | [`eth_estimateGas` passed transactions that every send refuses](1369-trial-passes-what-sends-refuse.md) | fixed |
 | 137 | [A subscriber that reads steadily is disconnected as if it had read nothing for 10 s](137-steady-subscriber-disconnected.md) | fixed |
-| 1370 | [A bundle that asked for its quoted blocks expired](1370-a-bundle-that-asked-for-its-quoted-blocks.md) | fixed |
-| 1371 | [A minimum penalty of zero was read as the whole penalty](1371-a-minimum-penalty-of-zero-was-read-as.md) | fixed |
-| 1372 | [The advice of too_early was wrong on slow chains](1372-the-advice-of-tooearly-was-wrong-on-slow.md) | limit |
-| 1373 | [A quote ignored the tip and the minimum penalty](1373-a-quote-ignored-the-tip-and-the-minimum.md) | fixed |
-| 1374 | [verify rejected a penalty between a minimum and a cap](1374-verify-rejected-a-penalty-between-a-minimum-and.md) | fixed |
-| 1375 | [The repeat of a request with a small penalty ended as unknown](1375-the-repeat-of-a-request-with-a-small.md) | fixed |
-| 1376 | [A chain's removal wrote an action that the specified rules skip](1376-long-action-was-not-specified.md) | fixed |
-| 1377 | [A full page of events kept the `settlementBlock` and `ageMs` of its first reader](1377-kept-page-has-a-frozen-age.md) | fixed |
-| 1378 | [A client that hung up got other clients' pages of events refused](1378-reader-that-hangs-up-fails-others.md) | fixed |
-| 1379 | [A contract's reason for a revert was taken for an outage of geth](1379-revert-is-taken-for-an-outage.md) | fixed |
 | 138 | [`admin replace` moves a TLS gateway without a certificate for its new host](138-replace-breaks-https-gateway.md) | fixed |
-| 1380 | [Indexers did not know the error for too many logs](1380-indexers-and-the-range-error.md) | fixed |
-| 1381 | [Twenty `OPTIONS *` requests hung an HTTPS gateway until its restart](1381-options-hangs-an-https-gateway.md) | fixed |
-| 1382 | [Each request with oversized headers froze an HTTPS gateway for half a second](1382-long-headers-freeze-an-https-gateway.md) | fixed |
-| 1383 | [Slow downloads of a chain's state filled its disk](1383-slow-downloads-fill-a-chains-disk.md) | fixed |
-| 1384 | [After a 15 s outage of a chain's node, its reads stayed down](1384-reads-stay-down-after-an-outage.md) | fixed |
-| 1385 | [`remove-sequencer` left the removed machine's signing key active](1385-removed-sequencer-kept-its-key.md) | fixed |
-| 1386 | [`verify` called a receipt valid that had a second, forged `promise`](1386-verify-accepts-a-doubled-member.md) | fixed |
-| 1387 | [`recover` panicked on a successor that had added a chain](1387-recover-panics-after-an-added-chain.md) | fixed |
-| 1388 | [`recover apply` wrote a successor that no node could load](1388-successor-without-a-chains-node.md) | fixed |
-| 1389 | [A successor kept its chains closed for the length of a lost gap](1389-successor-closed-for-a-lost-gap.md) | fixed |
 | 139 | [Standard Ethereum reads that need no EVM do not exist at /chain/NAME](139-ethereum-methods-missing.md) | fixed |
-| 1390 | [A page of actions that held a payout could not be read](1390-page-with-a-payout-panics.md) | fixed |
-| 1391 | [With 100,000 funded addresses, the oracle never became ready](1391-large-alloc-stopped-the-oracle.md) | fixed |
-| 1392 | [A node whose files had filled its disk could not start with a lower `retain_mib`](1392-full-disk-cannot-be-pruned.md) | fixed |
-| 1393 | [A removed standby that still ran kept its chain from becoming final](1393-removed-standby-stopped-its-chain.md) | fixed |
-| 1394 | [A new sequencer that died without a vote kept the restarted voters down](1394-dead-learner-kept-sequencers-down.md) | fixed |
-| 1395 | [A new member that died without a vote kept the restarted voters down](1395-dead-learner-kept-settlement-down.md) | fixed |
-| 1396 | [One chain with a standby counts as most chains, and can keep settlement down](1396-one-chain-counts-as-most-chains.md) | fixed |
-| 1397 | [One block with many logs stopped subscriptions and filters](1397-many-logs-stop-subscriptions.md) | fixed |
-| 1398 | [While geth worked on one slow read, the chain's node answered nobody](1398-slow-read-blocks-a-chains-port.md) | fixed |
-| 1399 | [One `eth_createAccessList` every 5 s made other clients' estimates fail](1399-access-list-shuts-out-estimates.md) | fixed |
 | 140 | [An oracle or member that once cannot open `fold.checkpoint` erases its record](140-unreadable-file-erases-record.md) | fixed |
-| 1400 | [A free `eth_call` of 28 bytes wrote 4 MB to geth's log](1400-free-reads-fill-the-log-of-geth.md) | fixed |
-| 1401 | [A frozen geth went unnoticed, and its promises broke](1401-stalled-log-freezes-geth.md) | fixed |
-| 1402 | [Gas that was never used kept out transfers at any fee](1402-unused-gas-keeps-out-transfers.md) | fixed |
-| 1403 | [With any `Upgrade` header, a chain's downloads were free of the rate limit](1403-upgrade-header-makes-downloads-free.md) | fixed |
-| 1404 | [An idle WebSocket kept half a MiB of parsed headers](1404-parsed-headers-escape-the-memory-limit.md) | fixed |
-| 1405 | [Slow readers held twice the memory limit](1405-slow-readers-held-twice-the-memory-limit.md) | fixed |
-| 1406 | [One address's look-ups took half a core at every sequencer](1406-look-ups-storm-the-sequencers.md) | fixed |
-| 1407 | [Downloads took no turns](1407-downloads-took-no-turns.md) | fixed |
-| 1408 | [`remove-chain` hung if its gateway died](1408-removal-hangs-on-a-dead-gateway.md) | fixed |
-| 1409 | [A wait for a payout never ended at a gateway that was cut off](1409-payout-wait-hangs-at-cut-off-gateway.md) | fixed |
 | 141 | [A chain that once cannot open `accounts.v1` erases all its transactions](141-unreadable-file-erases-chain.md) | fixed |
-| 1410 | [The stream of receipts never ended](1410-the-stream-of-receipts-never-ended.md) | fixed |
-| 1411 | [Look-ups held up payments in the SDK](1411-lookups-held-up-payments-in-the-sdk.md) | fixed |
-| 1412 | [A repeat with the options that the client had returned never ended in `expired`](1412-expired-request-stays-unknown.md) | fixed |
-| 1413 | [`pack` shipped a removed standby's key to its chain's host](1413-pack-shipped-a-standbys-key.md) | fixed |
-| 1414 | [The public dashboard showed a node's private addresses and paths](1414-dashboard-showed-addresses.md) | fixed |
-| 1415 | [`keelhaul up` failed once an added EVM chain's geth had lost its directory](1415-up-failed-without-geths-directory.md) | fixed |
-| 1416 | [geth could not start in a directory with a long path](1416-geth-cannot-start-in-a-long-directory.md) | fixed |
-| 1417 | [With a long election timeout, one silent leader broke promises](1417-long-election-timeout-breaks-promises.md) | fixed |
-| 1418 | [A node that did not know of its standby won with blocks that lacked legs](1418-node-that-does-not-know-its-standby-seals-short.md) | fixed |
-| 1419 | [`remove-member` left a majority that could not copy a chain](1419-majority-that-cannot-copy-a-chain.md) | fixed |
 | 142 | [If one settlement member's clock is a week ahead for a moment, every node erases the record's history](142-one-members-clock-erases-record.md) | fixed |
-| 1420 | [`remove-standby` was accepted while no peer could reach the other node](1420-remove-standby-behind-a-firewall.md) | fixed |
-| 1421 | [`admin pause` failed once more chains were paused than the genesis had](1421-pause-failed-after-add-chain.md) | fixed |
-| 1422 | [After `init --https`, `collateral deposit` and `remove-chain` failed](1422-operator-commands-fail-with-https.md) | fixed |
-| 1423 | [The rolling restart refused an EVM chain's requests](1423-restart-of-geth-refused-requests.md) | fixed |
-| 1424 | [The restart of a chain refused the requests that waited](1424-the-restart-of-a-chain-refused-the-requests.md) | partly fixed |
-| 1425 | [Penalties that a surety had repaid were subtracted from it again](1425-repaid-loss-eats-a-new-surety.md) | fixed |
-| 1426 | [At `max_accounts`, an EVM chain refused every contract call](1426-account-limit-refuses-calls.md) | partly fixed |
-| 1427 | [A request that had waited over 2 s was never repriced](1427-a-request-that-had-waited-over-2-s.md) | fixed |
-| 1428 | [The receipts of a failover could not be fetched again](1428-receipts-of-a-failover-are-not-kept.md) | fixed |
-| 1429 | [400 look-ups at once gave receipts without signatures](1429-concurrent-look-ups-lose-signatures.md) | fixed |
 | 143 | [The receipt of a final transaction turns from `pruned` to null](143-pruned-transaction-reads-null.md) | partly fixed |
-| 1430 | [While a follower was cut off, look-ups took 500 ms and lost their signatures](1430-cut-off-follower-costs-signatures.md) | fixed |
-| 1431 | [No command could pay out, deposit or send to a chain named `Quay`](1431-chain-with-capitals.md) | fixed |
-| 1432 | [A blob transaction was refused as `too_large`](1432-blob-refused-as-too-large.md) | fixed |
 | 144 | [`keelhaul archive` says "up to date" if the directory holds an earlier network's archive](144-archive-of-old-network-says-up-to-date.md) | fixed |
 | 145 | [Restored sequencers give a position twice if its chain is silent for a moment](145-restored-sequencers-give-position-twice.md) | fixed |
 | 146 | [A third override within about an hour signs a lost sequence number again](146-later-override-repeats-numbers.md) | fixed |
@@ -333,89 +172,17 @@ Of 978 bugs, 876 are fixed, 15 are limits, 59 are partly fixed and 28 are open.
 | 148 | [After a chain's fast clock is corrected, the sequencers promise a block that is over a minute away](148-far-promises-after-chain-clock-step.md) | fixed |
 | 149 | [A withdrawal falls due while the sequencers are down, and a promise that is recorded afterwards has no reserve](149-late-statement-has-no-reserve.md) | fixed |
 | 150 | [After a key rotation, a settlement member that is cut off refuses a valid claim](150-cut-off-member-refuses-valid-claim.md) | fixed |
-| 1501 | [Ether that a contract sent to the deposit vault was lost for good](1501-contract-burns-ether-in-deposit-vault.md) | partly fixed |
-| 1502 | [`remove-chain` ended a chain's contracts with no stop, and its copies were erased](1502-removal-ends-contracts-unannounced.md) | fixed |
-| 1503 | [A successor left valid receipts unpaid](1503-successor-leaves-receipts-unpaid.md) | limit |
-| 1504 | [A receipt that an override had lost lapsed after five minutes](1504-lost-receipts-lapse-after-five-minutes.md) | fixed |
-| 1505 | [A successor can undo final transactions, and misplace ether](1505-successor-undoes-and-misplaces.md) | limit |
-| 1506 | [After a power cut, damage to the last second of a member's Raft log passed for a torn write](1506-damage-passes-for-a-torn-write.md) | fixed |
-| 1507 | [Two processes under one node's name can give a position twice](1507-two-processes-under-one-name.md) | fixed |
-| 1508 | [A surety repaid promises that the operator had lost](1508-surety-pays-for-the-operators-losses.md) | partly fixed |
-| 1509 | [A chain's disk has no copy in the first moments of an upgrade from 818bb0a](1509-a-chains-disk-has-no-copy-in-the.md) | limit |
 | 151 | [After a key rotation, `keelhaul verify` calls the old key's receipts invalid](151-old-receipts-invalid-after-rotation.md) | fixed |
-| 1510 | [A promise that an override had lost looked like none](1510-lost-promise-reads-null.md) | fixed |
-| 1511 | [`pending` counted a leg that its chain had lost](1511-pending-nonce-counts-a-lost-leg.md) | fixed |
-| 1512 | [A repair takes one member's verdicts on trust](1512-a-repair-takes-one-members-verdicts-on-trust.md) | partly fixed |
-| 1513 | [Small departures from Ethereum's nodes](1513-small-departures-from-ethereum.md) | partly fixed |
-| 1514 | [The audit passed over a chain that did not add up its accounts](1514-audit-passes-over-a-chain.md) | fixed |
-| 1515 | [Full disks stopped all members at once, with promises open](1515-full-disks-stopped-all-members.md) | fixed |
-| 1516 | [Some stores grow without bound](1516-some-stores-grow-without-bound.md) | open |
-| 1517 | [Anyone with ether can fill the account tables](1517-anyone-with-ether-can-fill-the-account-tables.md) | partly fixed |
-| 1518 | [A hostile chain can take penalties, and fill the sequencers' tables](1518-hostile-chain-takes-penalties.md) | partly fixed |
 | 152 | [A gateway whose clock is slow confirms a wallet's resend of a broken promise](152-slow-gateway-confirms-broken-resend.md) | fixed |
-| 1520 | [One hostile sequencer could order an override, and use up the eras](1520-one-sequencer-orders-overrides.md) | partly fixed |
-| 1521 | [A stolen key does harm after its retirement, and the operator's cannot be changed](1521-stolen-key-binds-after-its-retirement.md) | open |
-| 1522 | [Only gateways can serve TLS](1522-only-gateways-can-serve-tls.md) | fixed |
-| 1523 | [An override breaks the promises whose legs it drops](1523-an-override-breaks-the-promises-whose-legs-it.md) | open |
-| 1524 | [A geth that loses its disk closes its chain for long](1524-a-geth-that-loses-its-disk-closes-its.md) | open |
-| 1527 | [An override can keep chains closed for over 45 s](1527-an-override-can-keep-chains-closed-for-over.md) | open |
-| 1529 | [A genesis with an escrow of 1,000 wei, or a `largePenalty` above `maxPenalty`, was accepted](1529-absurd-collateral-in-a-genesis.md) | fixed |
 | 153 | [While one oracle is behind, a wallet's resend of a broken promise is confirmed](153-wallet-resend-trusts-lagging-oracle.md) | fixed |
-| 1530 | [A simulated successor once called a promise honored whose leg had not landed](1530-simulated-successor-honored-a-lost-leg.md) | open |
-| 1532 | [The simulation's judge reads for so long that the record is pruned meanwhile](1532-judge-outlasts-the-record.md) | fixed |
-| 1535 | [Requests are refused for 25 s after a stall](1535-requests-are-refused-for-25-s-after-a.md) | limit |
 | 154 | [A gateway whose clock is slow executes a bundle whose last block has sealed](154-slow-gateway-executes-expired-bundle.md) | fixed |
 | 155 | [While one oracle restarts, the gateway passes on the other's `pruned`](155-pruned-final-while-oracle-restarts.md) | fixed |
-| 1553 | [The operator states a leaving chain's balances, and users cannot leave by themselves](1553-operator-states-a-leaving-chains-balances.md) | open |
-| 1555 | [Ether that a successor counts as an advance exists twice](1555-an-advance-exists-twice.md) | partly fixed |
-| 1557 | [Splits and hidden receipts must be reported within minutes](1557-splits-and-hidden-receipts-lapse.md) | partly fixed |
-| 1558 | [A binding is ignored until release 3 is in force](1558-a-binding-is-ignored-until-release-3-is.md) | fixed |
-| 1559 | [A promise that was pruned looked like none](1559-pruned-promise-reads-null.md) | fixed |
 | 156 | [While the clock of settlement's leader is 35 s slow, clients call honest receipts invalid](156-slow-member-clock-voids-receipts.md) | fixed |
-| 1562 | [`keelhaul send` left its bundles unbound](1562-send-leaves-bundles-unbound.md) | fixed |
-| 1563 | [The sequencers take an EVM chain's credits on trust](1563-evm-credits-are-taken-on-trust.md) | open |
-| 1565 | [A promise is broken and paid, and its transaction lands afterwards](1565-broken-promise-may-still-land.md) | partly fixed |
-| 1568 | [A receipt could not be fetched again while its signer was down](1568-receipt-needs-its-signer.md) | fixed |
-| 1569 | [A successor forgot pauses and `finish-upgrade`](1569-successor-forgets-pauses-and-the-release.md) | fixed |
 | 157 | [After a sequencer outage of four minutes, the documented resend calls a payment that was made an "invalid receipt"](157-resend-after-outage-invalid-receipt.md) | fixed |
-| 1570 | [`pending` ignored promises on an EVM chain, and cannot always be spent on a slow one](1570-pending-credit-on-a-slow-chain.md) | partly fixed |
-| 1573 | [An offline check accepts a key that was retired after its list of signers was saved](1573-offline-checks-trust-an-old-list.md) | partly fixed |
-| 1574 | [`memory_mib` does not bound what clients hold](1574-memorymib-does-not-bound-what-clients-hold.md) | fixed |
-| 1575 | [A call gets `exposure_limit` in a batch, and a receipt alone](1575-a-batch-has-another-default-penalty.md) | open |
-| 1576 | [A long split of a chain with a standby breaks promises](1576-split-chain-breaks-promises.md) | partly fixed |
-| 1577 | [A receipt waited for only one of the two nodes of its chain](1577-receipt-waits-for-one-node-of-two.md) | fixed |
-| 1578 | [G35 excused a rollback of under 50 ms](1578-g35-excused-a-short-rollback.md) | fixed |
-| 1579 | [G35 excused sequencers that passed over a late chain](1579-g35-excused-a-late-chain.md) | fixed |
 | 158 | [With `salt: null` or `maxBlocksAhead: 3n`, the TypeScript SDK pays, and then throws a TypeError](158-typescript-pays-then-throws.md) | fixed |
-| 1580 | [G35 excused members that passed over a silent witness](1580-g35-excused-a-silent-witness.md) | fixed |
-| 1584 | [A look-up is `unavailable` in a stall or in overload](1584-look-up-needs-the-leaders-log.md) | partly fixed |
-| 1586 | [G11 excused a wrong `pending` while the leader did not hear the chain](1586-pending-needs-the-leader-to-hear-the-chain.md) | fixed |
-| 1588 | [Chains that lie can keep restarted sequencers down](1588-lying-chains-keep-sequencers-down.md) | partly fixed |
-| 1589 | [A waiting request can be admitted after its client has left](1589-a-waiting-request-can-be-admitted-after-its.md) | open |
 | 159 | [`keelhaul send --out FILE | head -1` pays, and dies before it writes the receipt](159-send-piped-loses-receipt.md) | fixed |
-| 1590 | [Sixteen accounts could keep everybody's partial payouts out](1590-others-block-partial-payouts.md) | fixed |
-| 1591 | [Busy addresses keep newcomers out of a full gateway](1591-busy-addresses-keep-newcomers-out-of-a-full.md) | partly fixed |
-| 1593 | [After a long split of a chain's two nodes, the judge passed any missed leg](1593-after-a-long-split-of-a-chains-two.md) | fixed |
-| 1594 | [A pause of all sequencers until the deadlines breaks decided promises](1594-a-pause-of-all-sequencers-until-the-deadlines.md) | partly fixed |
-| 1595 | [The judge passed a promise for a sealed block if most sequencers died in a stall](1595-the-judge-passed-a-promise-for-a-sealed.md) | fixed |
-| 1596 | [Changes of replicas amid faults excused every wait and miss](1596-changes-of-replicas-excused-everything.md) | fixed |
-| 1597 | [A successor can misplace ether once most members have lost data](1597-a-successor-can-misplace-ether.md) | partly fixed |
-| 1598 | [A failed read of the record ended a seed as passed](1598-a-failed-read-passed-a-seed.md) | fixed |
-| 1599 | [A final block that no disk has is gone](1599-what-no-disk-has-is-gone.md) | limit |
 | 160 | [One bad request in a pipeline fails the valid payments of its batch](160-one-bad-call-fails-its-batch.md) | fixed |
-| 1600 | [A sender is refused until finality, although its legs land](1600-a-sender-is-refused-though-its-legs-land.md) | fixed |
-| 1601 | [A wallet's "nonce too low" takes about ten round trips to its chain](1601-nonce-too-low-takes-many-round-trips.md) | open |
-| 1602 | [A network that is ready and has served may refuse again for seconds](1602-a-settled-network-still-refuses.md) | open |
-| 1603 | [The schedule `changes` is judged more loosely than the guarantees say](1603-the-schedule-changes-is-judged-loosely.md) | partly fixed |
-| 1604 | [The load generator takes back the nonces of a doomed bundle at once](1604-the-load-generator-repairs-nonces-at-once.md) | fixed |
-| 1605 | [The model of overload passed a wait of 350 ms in silence](1605-overload-model-passed-350-ms.md) | fixed |
-| 1606 | [With the race detector, the test of overload passes though the queue never refuses](1606-overload-test-is-lenient-with-the-race-detector.md) | open |
-| 1607 | [The test of a failover on slow disks did not have the shipped cut-off](1607-the-test-of-a-failover-on-slow-disks.md) | fixed |
-| 1608 | [After the loss of most disks, an applied index of the log may be used again](1608-an-unseen-index-is-used-again.md) | limit |
-| 1609 | [No test had the boundaries at which a leader makes way](1609-boundaries-of-leadership-untested.md) | fixed |
 | 161 | [A bundle in which one leg has a sufficient tip is never repriced](161-bundle-with-tip-never-repriced.md) | fixed |
-| 1610 | [The audit allowed the highest gas limit that a chain ever had](1610-audit-used-the-highest-gas-limit.md) | fixed |
-| 1611 | [The judge took two of five replicas for a majority](1611-two-of-five-excused-as-a-majority.md) | fixed |
 | 162 | [When a gateway is down, the Go client and the commands print the user's API key](162-errors-quote-api-key.md) | fixed |
 | 163 | [After a long disk stall and the leader's death, a request gets a second promise before 60 s are over](163-stall-shortens-repeat-window.md) | fixed |
 | 164 | [After a large bundle has spilled into the next block, the base fee is refused although the first block has room](164-spill-closes-block-with-room.md) | fixed |
@@ -425,248 +192,54 @@ Of 978 bugs, 876 are fixed, 15 are limits, 59 are partly fixed and 28 are open.
 | 168 | [`replay --archive` prints old totals if `--data` names no record](168-replay-ignores-unreadable-record.md) | fixed |
 | 169 | [BondSlashed and PromisesBroken fire for an old incident](169-alerts-fire-for-old-losses.md) | fixed |
 | 170 | [While the sequencers' disks stall, no alert says that no promise is made](170-stall-raises-no-alert.md) | fixed |
-| 1700 | [The SDK signed a payment without a recipient, and its ether was lost](1700-call-without-to-burns-its-value.md) | fixed |
-| 1701 | [The SDK's documented repeat of a payout got `malformed`](1701-payout-repeat-is-malformed.md) | fixed |
-| 1702 | [In the SDK, the repeat of a paid request with `bind` got `malformed`](1702-repeat-with-bind-is-malformed.md) | fixed |
-| 1703 | [A payout that a successor had lost could never be repeated](1703-lost-payouts-nonce-can-never-pay.md) | fixed |
 | 171 | [The runbook's Prometheus never scrapes gateways that serve TLS](171-tls-gateways-never-scraped.md) | fixed |
 | 172 | [A sender that is over its rate cannot get its existing promise again](172-sender-rate-refuses-repeats.md) | fixed |
-| 1720 | [`recover` overlooked intact disks in deep directories](1720-recover-overlooks-deep-directories.md) | fixed |
-| 1721 | [A successor called the receipts of a deleted key invalid](1721-deleted-keys-void-old-receipts.md) | fixed |
-| 1722 | [An archive oracle pruned after a succession](1722-archive-oracle-prunes-after-a-succession.md) | fixed |
-| 1723 | [A successor dropped an EVM chain's open legs, and so split bundles](1723-successor-drops-an-evm-chains-open-legs.md) | fixed |
-| 1724 | [A repeat got its old, broken receipt, and was then executed](1724-waiting-repeat-gets-its-broken-receipt.md) | fixed |
-| 1725 | [`follow record` ran on after a succession, and called an undone payment honored](1725-outsiders-outlive-a-succession.md) | fixed |
-| 1726 | [A claimed promise that was paid was looked up as `promised`](1726-claimed-promise-reads-as-promised.md) | fixed |
-| 1727 | [An archive with a gap made look-ups of fresh promises `unavailable`](1727-gap-in-an-archive-hides-fresh-promises.md) | fixed |
-| 1728 | [`status` was green while an interrupted `remove-chain` kept a chain's ether frozen](1728-status-green-with-a-closed-chain.md) | fixed |
-| 1729 | [A new group in a successor undid a `resume`](1729-new-group-undoes-a-resume.md) | fixed |
 | 173 | [With the oracles 4 ms away, 2,000 idle subscribers delay everyone's events by 4 to 20 s](173-idle-subscribers-delay-events.md) | fixed |
-| 1730 | [A restart of the sequencers dropped the suggested price](1730-a-restart-of-the-sequencers-dropped-the-suggested.md) | fixed |
-| 1731 | [A gateway that stopped hung up on a call of a slow chain](1731-a-gateway-that-stopped-hung-up-on-a.md) | fixed |
-| 1732 | [On a slightly quick chain, a wallet's transaction had fewer than 8 blocks](1732-quick-chain-gives-too-few-blocks.md) | fixed |
-| 1733 | [A promise was listed in the statements of two adjacent periods](1733-claimed-promise-is-in-two-statements.md) | fixed |
 | 174 | [An override drops promises that the surviving disks hold](174-override-drops-surviving-promises.md) | fixed |
-| 1740 | [After a stall of over half the grace period, requests are refused for a moment longer](1740-refusals-after-a-long-stall.md) | open |
-| 1741 | [An EVM chain that missed settlement's last block never sealed for a successor](1741-evm-chain-never-seals-for-a-successor.md) | fixed |
-| 1742 | [An EVM block that was sealed in an outage of settlement could keep a former gas limit](1742-evm-block-with-a-former-gas-limit.md) | fixed |
-| 1743 | [Final blocks of an EVM chain went back to a discarded header](1743-final-evm-block-shows-a-discarded-header.md) | fixed |
-| 1744 | [A pause of settlement's leader made reads of `latest` unavailable](1744-paused-member-fails-latest-reads.md) | fixed |
 | 175 | [A follower decides a late entry with its old block windows, and stops](175-follower-decides-with-old-windows.md) | fixed |
-| 1750 | [After `recover`, a sender's latest payment was forgotten](1750-recover-forgets-latest-payments.md) | fixed |
-| 1751 | [While one oracle is down, an unknown hash is `unavailable` once the record is pruned](1751-absent-oracle-is-taken-for-an-archive.md) | partly fixed |
-| 1752 | [`send --penalty` accepted any penalty](1752-penalty-flag-accepted-any-penalty.md) | fixed |
 | 176 | [A follower with no room for a checkpoint fetches it again and again](176-full-follower-retries-its-fetch.md) | fixed |
-| 1760 | [A successor took a pending payout for another that the chain had credited](1760-pending-payout-taken-for-another.md) | fixed |
-| 1761 | [`recover` could take the open legs of the twin that had fewer](1761-recover-takes-the-wrong-twins-open-legs.md) | fixed |
-| 1762 | [A node could start in the middle of an interrupted recovery](1762-node-starts-in-an-interrupted-recovery.md) | fixed |
-| 1763 | [The repeat of a paid deposit exited with the code of a refusal](1763-repeated-deposit-exits-as-refused.md) | fixed |
 | 177 | [A block whose promises are already honored reads as null at its chain](177-honored-block-reads-null.md) | fixed |
-| 1770 | [`finish-upgrade` could return before the sequencers applied the new rules](1770-finish-upgrade-returned-early.md) | fixed |
-| 1771 | [A repeated `set-chain` was recorded twice](1771-set-chain-recorded-twice.md) | fixed |
-| 1772 | [`collateral deposit --nonce` took another payer's deposit for its own](1772-deposit-of-another-payer.md) | fixed |
-| 1773 | [`remove-chain` hung if the chain's node died during the removal](1773-remove-chain-hung-when-the-chain-died.md) | fixed |
-| 1774 | [A number with a leading zero was read as octal](1774-leading-zero-was-octal.md) | fixed |
-| 1775 | [After going back to release 4 and forward again, pruned blocks count as lost](1775-going-back-made-pruned-blocks-missing.md) | fixed |
 | 178 | [A miss that becomes final exactly at its deadline is not charged to the chain's budget](178-miss-at-deadline-uncounted.md) | fixed |
-| 1780 | [While geth was paused, calls were told that their execution took too long](1780-paused-geth-blames-the-call.md) | fixed |
-| 1781 | [After a fault, a filter silently repeated blocks at another gateway](1781-filter-repeats-at-another-gateway.md) | fixed |
-| 1782 | [An EVM chain's blocks do not show the gas limit that `set-chain` has set](1782-evm-header-shows-another-gas-limit.md) | open |
 | 179 | [A machine that is shipped to under two names refuses most of its nodes after a reboot](179-machine-with-two-names.md) | fixed |
-| 1790 | [remove-chain destroyed more ether than --abandon allowed](1790-removechain-destroyed-more-ether-than-abandon-allowed.md) | fixed |
-| 1791 | [After an outage, two equal payouts were confirmed and one was made](1791-after-an-outage-two-equal-payouts-were-confirmed.md) | fixed |
-| 1792 | [A revoked API key made a paid repeat read as refused](1792-a-revoked-api-key-made-a-paid-repeat.md) | fixed |
-| 1793 | [The wait for a credited payout denied it](1793-the-wait-for-a-credited-payout-denied-it.md) | fixed |
-| 1794 | [The SDK signed a payment with a memo and no recipient](1794-the-sdk-signed-a-payment-with-a-memo.md) | fixed |
-| 1795 | [The wait for a payout that a successor had lost never ended](1795-the-wait-for-a-payout-that-a-successor.md) | fixed |
-| 1796 | [A bundle's repaid penalty was subtracted from a surety again](1796-a-bundles-repaid-penalty-was-subtracted-from-a.md) | fixed |
-| 1797 | [Overlapping calls put one payout into the record ten times](1797-overlapping-calls-put-one-payout-into-the-record.md) | fixed |
-| 1798 | [An idle Go pipeline counted its blocks from before a gap](1798-an-idle-go-pipeline-counted-its-blocks-from.md) | fixed |
-| 1799 | [The SDK signed a value that was no number as zero](1799-the-sdk-signed-a-value-that-was-no.md) | fixed |
 | 180 | [`status` reports health for a node that still listens at its old peer port](180-status-misses-new-peer-port.md) | fixed |
-| 1800 | [An archive that lost its oldest files with their mark called those blocks pruned](1800-archive-loses-its-start-mark.md) | fixed |
-| 1801 | [A node could not start on a full btrfs, so it could not prune](1801-full-btrfs-cannot-be-pruned.md) | fixed |
 | 181 | [`status` reports health although a sequencer cannot decrypt its new key](181-status-misses-unopenable-key.md) | fixed |
-| 1810 | [`keelhaul recover` dropped legs that an intact chain had acknowledged](1810-recover-drops-acknowledged-legs.md) | fixed |
-| 1811 | [The judge forgot the faults of a standby that was replaced later](1811-judge-forgot-a-replaced-standby.md) | fixed |
 | 182 | [`keelhaul up` stops a network whose launch is over five minutes ahead](182-up-stops-before-launch-time.md) | fixed |
-| 1820 | [A late seal left an EVM block no time to execute](1820-late-seal-leaves-no-time-to-execute.md) | fixed |
-| 1821 | [A successor limited the key that was in use, once a change of key had begun](1821-fund-limits-the-key-in-use.md) | fixed |
-| 1822 | [A successor closed the window of a receipt that an override had lost](1822-successor-closes-an-overrides-window.md) | fixed |
-| 1823 | [In a successor, a deposit that was never made was reported as made](1823-successor-confirms-another-payers-deposit.md) | fixed |
-| 1824 | [A dead member counted as having space](1824-dead-member-counts-as-having-space.md) | fixed |
-| 1825 | [A window that a successor had opened again never closed](1825-reopened-window-never-closes.md) | fixed |
-| 1826 | [Restarted voters forgot the learner](1826-restarted-voters-forget-the-learner.md) | fixed |
-| 1827 | [The only current replica never won if the others took it for a learner](1827-newest-replica-never-wins.md) | fixed |
-| 1828 | [A sudden rise in latency to settlement stops a chain's finality](1828-rise-in-latency-ends-finality.md) | fixed |
 | 183 | [One bad bit erases a chain's later transactions, if settlement has pruned their blocks](183-one-bit-erases-chain-history.md) | fixed |
-| 1830 | [After a pause of its node, a filter skipped a block](1830-after-a-pause-of-its-node-a-filter.md) | fixed |
-| 1831 | [A payment to a contract from a factory was estimated as a transfer](1831-a-payment-to-a-contract-from-a-factory.md) | fixed |
-| 1832 | [After a pause of its gateway, viem lost a filter's changes](1832-paused-gateway-makes-a-filter-skip.md) | fixed |
-| 1833 | [While a standby still ran release 4, a filter gave nothing at another gateway](1833-half-upgraded-chain-gives-empty-polls.md) | fixed |
-| 1834 | [After a chain went back to release 4, the polls of its filters hung](1834-going-back-hangs-filters.md) | fixed |
-| 1835 | [After a restart of a lone node, another gateway denies a filter that is still kept](1835-second-gateway-denies-a-kept-filter.md) | fixed |
-| 1836 | [On an idle chain with small blocks, a large call is always `underpriced` at the suggested price](1836-large-call-is-always-underpriced.md) | fixed |
-| 1837 | [After an override, a final transaction was called `missed`](1837-landed-leg-missed-after-override.md) | fixed |
-| 1838 | [A successor called a payment `missed` whose ether the recipient held](1838-paid-leg-missed-in-successor.md) | fixed |
-| 1839 | [A bundle's leg was called `missed` while a request for it waited](1839-waiting-leg-called-missed.md) | fixed |
 | 184 | [One host's clock erases a chain's history, if a sequencer runs on that host too](184-one-hosts-clock-erases-chain.md) | fixed |
-| 1840 | [In a successor, the repeat of a credited payout was told that it was not made](1840-tagged-repeat-denies-a-credited-payout.md) | fixed |
-| 1841 | [An admitted request whose expiry outlasts the oracles' retention gets `expired`](1841-admitted-request-expired-after-pruning.md) | fixed |
-| 1842 | [A broken transaction reads as null while the archive oracle is away](1842-broken-transaction-null-without-archive.md) | fixed |
 | 185 | [A rebuild asks only the sequencers that have pinged, and loses transactions that the others hold](185-rebuild-asks-only-first-sequencer.md) | fixed |
-| 1850 | [Restarted members wait for an added chain that has never run](1850-restarted-members-wait-for-an-added-chain-that.md) | limit |
-| 1851 | [With the operator gone, restarted members judged nothing and took no claim](1851-absent-operator-stops-all-claims.md) | fixed |
-| 1852 | [Sequencers that go back with their network.toml ignore an added chain](1852-old-file-hides-an-added-chain.md) | fixed |
-| 1853 | [Empty members pass over silent witnesses after 3 s, and found a second record](1853-empty-members-pass-over-witnesses.md) | fixed |
-| 1854 | [A chain shows a final block before it has saved the attestation](1854-killed-chain-forgets-its-attestation.md) | fixed |
-| 1855 | [One dead chain keeps restarted sequencers down, although all gateways kept running](1855-running-gateways-cannot-vouch.md) | fixed |
 | 186 | [A disk stall on a chain that prunes freezes its whole HTTP port](186-stall-freezes-chains-port.md) | fixed |
-| 1860 | [The renewal of a gateway's certificate could lose a receipt](1860-the-renewal-of-a-gateways-certificate-could-lose.md) | fixed |
-| 1861 | [Members pass over a chain whose attestation they cannot check](1861-members-pass-over-a-chain-whose-attestation-they.md) | fixed |
-| 1862 | [A moved node stays out for as long as its old process exists](1862-a-moved-node-stays-out-for-as-long.md) | fixed |
 | 187 | [`eth_getTransactionByHash` denies a landed transaction while the sequencers do not answer](187-landed-transaction-reads-null.md) | fixed |
 | 188 | [viem's `watchEvent` fails for ever after its chain restarts](188-viem-watcher-dead-after-chain-restart.md) | fixed |
-| 1880 | [A vault was accepted in `alloc`, and as a fee recipient](1880-vault-in-alloc-or-as-fee-recipient.md) | fixed |
-| 1881 | [A third recovery revived blocks that the first had undone](1881-third-recovery-revives-undone-blocks.md) | fixed |
-| 1882 | [A damaged `notes.json` failed every backup](1882-damaged-notes-fail-a-backup.md) | fixed |
-| 1883 | [A successor from an old backup keeps its chains closed while they catch up](1883-old-backup-keeps-chains-closed.md) | open |
-| 1884 | [One payment in a lost block voided all of a beneficiary's undone receipts](1884-one-lost-payment-voids-all-claims.md) | fixed |
-| 1885 | [A removed chain's returned balances voided their owners' claims in a successor](1885-returned-balance-voids-claims.md) | fixed |
-| 1886 | [A successor listed the kept legs of an old undone bundle as missed](1886-successor-calls-kept-legs-missed.md) | fixed |
-| 1887 | [One advance made a successor destroy a removed chain's balances, or a deposit](1887-an-advance-destroys-balances-and-deposits.md) | fixed |
 | 189 | [A rebuild gives up on the sequencers' logs before it has their newest transactions](189-rebuild-times-out-before-newest.md) | fixed |
 | 190 | [`replay` and `archive` take another network's disk without a warning](190-replay-takes-another-networks-disk.md) | fixed |
-| 1900 | [The wait for a payout takes an equal payout of another call for its own](1900-wait-takes-another-calls-payout.md) | fixed |
-| 1901 | [A repeat with its tag denies a payout that a repeat without the tag has made](1901-tagged-repeat-denies-an-untagged-one.md) | fixed |
-| 1902 | [A request whose promise an override has lost gets `expired`](1902-expired-after-an-override.md) | partly fixed |
-| 1903 | [An old payment on a removed chain reads as null](1903-removed-chains-payment-reads-null.md) | fixed |
-| 1904 | [A leg that does not fit the open block waits for its quoted block until it has expired](1904-spilled-leg-waits-beyond-its-expiry.md) | fixed |
-| 1905 | [In a browser, the SDK reports payments as refused that are made](1905-browser-resend-reads-as-refused.md) | fixed |
-| 1906 | [The Go client gives one payout another's tag](1906-payout-gets-anothers-tag.md) | fixed |
-| 1907 | [In a partition, an EVM chain's pending balance omits a promised payment](1907-evm-pending-balance-omits-a-promise.md) | fixed |
-| 1908 | [While its chain is down, a bound leg whose nonce is spent gets `bundle_required`](1908-spent-nonce-gets-bundle-required.md) | fixed |
-| 1909 | [A new stream of receipts that is slow to start ends with `pruned`, or stalls](1909-new-stream-ends-pruned.md) | fixed |
 | 191 | [While settlement is down, polls for receipts keep every other read of a chain waiting](191-receipt-polls-starve-reads.md) | fixed |
-| 1910 | [After a power cut, `keelhaul_slots` gives the `finalBlock` 0](1910-slots-say-final-block-zero.md) | partly fixed |
 | 192 | [After a power cut of a chain and the sequencers, the chain seals without the last receipt's leg](192-chain-trusts-restarted-sequencers.md) | fixed |
-| 1920 | [Redirects, handshakes and malformed requests cost nothing](1920-redirects-handshakes-and-malformed-requests-cost-nothing.md) | fixed |
-| 1921 | [A poll of an EVM chain's logs has no bound in bytes](1921-a-poll-of-an-evm-chains-logs-has.md) | fixed |
-| 1922 | [Large batches that wait take all of a client's turns](1922-large-batches-that-wait-take-all-of-a.md) | partly fixed |
-| 1923 | [An address with over 50 WebSockets loses some when a chain falls silent](1923-an-address-with-over-50-websockets-loses-some.md) | open |
-| 1924 | [A silent gateway can hold a finished Node.js program for 10 s](1924-a-silent-gateway-can-hold-a-finished-nodejs.md) | partly fixed |
 | 193 | [A restarted chain takes back blocks that it has shown, if it hears only a deposed settlement leader](193-restarted-chain-believes-deposed-leader.md) | fixed |
 | 194 | [Restored sequencers that have noticed a lost promise sign its number again after a rolling restart](194-restart-forgets-the-witness.md) | fixed |
-| 1940 | [A seed's story differs between two clones of one commit](1940-a-seeds-story-differs-between-two-clones-of.md) | fixed |
-| 1941 | [After a power cut, the members waited for a chain that had been removed](1941-after-a-power-cut-the-members-waited-for.md) | fixed |
-| 1942 | [A repeat waited for another request's chain, and a judge lacked a chain that leaves mute](1942-two-fresh-seeds-of-whole-nodes-fail-for.md) | fixed |
-| 1943 | [A judge left a damaged leader running, and blamed its answer to a late resend](1943-a-judge-left-a-damaged-leader-running.md) | fixed |
 | 195 | [After a chain's false report, an override leaves the sequencers unable to elect, for good](195-false-report-wrecks-the-override.md) | fixed |
 | 196 | [After a stall of the sequencers' disks, followers stop with "two different histories"](196-follower-stops-after-stall.md) | fixed |
-| 1960 | [After a power cut, a new geth never started again](1960-geth-never-starts-after-a-power-cut.md) | fixed |
-| 1961 | [`keelhaul verdict` did not warn that a carried leg may still land](1961-verdict-omits-may-still-land.md) | fixed |
-| 1962 | [A deposit that a successor had kept confirmed a new, equal one](1962-kept-deposit-confirms-another.md) | fixed |
-| 1963 | [The repeat of a whole balance's payout got `nonce_too_low` although it was made](1963-whole-balance-payout-denied.md) | fixed |
-| 1964 | [A missed leg read `open` again once its block was pruned](1964-missed-leg-reads-open-again.md) | fixed |
-| 1965 | [After a full disk, the retry of `backup` was refused with "not empty"](1965-backup-refuses-its-retry.md) | fixed |
-| 1966 | [A key that was drawn and never registered could not be retired](1966-unregistered-key-cannot-be-retired.md) | fixed |
-| 1967 | [A successor's plan said that no verdict would be lost](1967-plan-hides-lost-verdicts.md) | fixed |
-| 1968 | [A successor from a backup reopened a chain that release 4's tool had paused](1968-pause-of-release-4-has-no-note.md) | partly fixed |
 | 197 | [While a chain is cut off from settlement, the resend of a broken promise is "already known"](197-already-known-for-broken-promise.md) | fixed |
 | 198 | [A busy gateway that was paused executes requests whose clients have left](198-paused-gateway-forwards-old-requests.md) | fixed |
-| 1980 | [The twin that lacks a leg seals an empty block before its deadline](1980-the-twin-that-lacks-a-leg-seals-an.md) | fixed |
-| 1981 | [A rebuild drops the legs that a chain has acknowledged](1981-a-rebuild-drops-the-legs-that-a-chain.md) | fixed |
-| 1982 | [A gateway's first filter gets `outcome_unknown` on a healthy network](1982-a-gateways-first-filter-gets-outcomeunknown-on-a.md) | fixed |
-| 1983 | [One pruned hash ends a subscription to receipts](1983-one-pruned-hash-ends-a-subscription-to-receipts.md) | fixed |
 | 199 | [On SIGTERM a gateway drops the receipts of a client that is behind in reading](199-sigterm-resets-unread-answers.md) | fixed |
 | 200 | [With 4,096 open files, a burst of reads makes a gateway reset its clients](200-read-burst-resets-clients.md) | fixed |
-| 2000 | [A successor counted a lost withdrawal twice, and refused every request](2000-lost-withdrawal-stops-a-successor.md) | fixed |
-| 2001 | [One pruned payout made a successor destroy a removed chain's balances](2001-pruned-payout-destroys-balances.md) | fixed |
-| 2002 | [A successor cut a removed chain's balances by an advance, and collected that too](2002-settled-advance-still-cuts-balances.md) | fixed |
-| 2003 | [A second successor took an inherited advance from the escrow](2003-second-successor-burns-escrow.md) | fixed |
-| 2004 | [A successor landed one deposit twice](2004-successor-lands-a-deposit-twice.md) | fixed |
-| 2005 | [A successor's own penalty went back to the escrow](2005-advance-takes-a-new-penalty.md) | partly fixed |
-| 2006 | [One penalty in a pruned block voided two claims](2006-one-lost-penalty-voids-two-claims.md) | fixed |
-| 2007 | [A stranger's penalty voided the claims of a removed chain's owners](2007-strangers-penalty-voids-claims.md) | fixed |
 | 201 | [Behind a load balancer, a wallet's concurrent transfers are refused as "nonce too high"](201-gap-filled-at-other-gateway.md) | fixed |
 | 202 | [Refused wallet transactions get past the rate limit several times over](202-credit-wait-multiplies-requests.md) | fixed |
 | 203 | [After a lost connection to a chain, a block filter skips blocks and no call fails](203-resent-filter-poll-skips-blocks.md) | fixed |
-| 2030 | [A repeat with its tag takes another process's untagged payout for its own](2030-tagged-repeat-takes-an-untagged-payout.md) | fixed |
-| 2031 | [A gateway denies a filter while another restores thousands of old ones](2031-filter-denied-while-old-ones-are-restored.md) | fixed |
-| 2032 | [A broken promise reads as null while an oracle that prunes later restarts](2032-broken-promise-null-while-an-oracle-restarts.md) | fixed |
-| 2033 | [A stream that is opened just after an override ends with `pruned`](2033-new-stream-after-an-override.md) | fixed |
-| 2034 | [One small call in each block keeps a large call `underpriced`](2034-large-call-underpriced-beside-one-user.md) | fixed |
-| 2035 | [The repeat of a bundle from beyond the index is `unavailable` for ever](2035-old-bundle-unavailable-for-ever.md) | fixed |
 | 204 | [Four addresses switch off the wait for nonce gaps for every wallet](204-held-slots-taken.md) | fixed |
 | 205 | [Held transactions lose the order in which they were sent](205-held-transactions-lose-their-order.md) | limit |
-| 2050 | [The surcharge got a client's retry after `underpriced` refused](2050-surcharge-refuses-an-honest-retry.md) | fixed |
-| 2051 | [A quote left out the price of a new account](2051-quote-omits-the-price-of-an-account.md) | fixed |
-| 2052 | [`POST /chain/.` was never refused beyond the address's rate](2052-redirects-are-never-refused.md) | fixed |
-| 2053 | [`bench --config` did not trust the generated certificates](2053-bench-ignores-the-trust-file.md) | fixed |
-| 2054 | [Turning HTTPS on for running members broke commands and the loop of restarts](2054-https-cannot-be-turned-on-for-running-members.md) | fixed |
 | 206 | [Lookups of promised transactions hold up a WebSocket's sends until the next block](206-lookups-hold-up-websocket.md) | fixed |
 | 207 | [`keelhaul send --out PIPE` and `verify --network PIPE` ignore SIGTERM](207-named-pipe-ignores-signals.md) | fixed |
-| 2070 | [The old process of a moved node never stops](2070-the-old-process-of-a-moved-node-never.md) | fixed |
-| 2072 | [A gateway requires an entry that only one sequencer had](2072-a-gateway-requires-an-entry-that-only-one.md) | fixed |
-| 2073 | [A member that only lags disputes a true block](2073-a-member-that-only-lags-disputes-a-true.md) | open |
 | 208 | [One paused gateway holds a pipeline for two minutes](208-large-batch-waits-for-paused-gateway.md) | fixed |
-| 2080 | [In a successor, the repeat of a credited payout said that it was not made](2080-successor-denies-a-made-payout.md) | fixed |
-| 2081 | [A prepaid advance gave a user's balance on another chain to the escrow](2081-prepaid-advance-takes-later-ether.md) | fixed |
-| 2082 | [A successor cut a removed chain's balance by an advance that lost balances should pay](2082-set-off-skips-lost-balances.md) | fixed |
-| 2083 | [A withdrawal whose payout was pruned counted twice in a successor](2083-covered-withdrawal-counts-twice.md) | fixed |
-| 2084 | [A second recovery cancelled a withdrawal for an advance whose window had closed](2084-second-recovery-cancels-a-withdrawal.md) | fixed |
-| 2085 | [A prepaid advance takes the penalty of another promise of the predecessor](2085-advance-takes-another-old-penalty.md) | partly fixed |
 | 209 | [A payment ends in `malformed`, and is made all the same](209-paid-but-malformed-after-401.md) | fixed |
 | 210 | [After pruning, a resend says that a payment that was made was never included](210-pruned-payment-called-not-included.md) | fixed |
-| 2100 | [A moved member's old process reports for its successor in an election](2100-old-process-reports-in-an-election.md) | fixed |
-| 2101 | [A leader with a damaged archive does not hand over](2101-damaged-leader-stays.md) | fixed |
-| 2102 | [A pruned block beside a dead standby reads as a silent chain](2102-pruned-beside-a-dead-standby.md) | fixed |
-| 2103 | [geth can outlive a parent that is killed](2103-geth-outlives-its-parent.md) | fixed |
-| 2104 | [With HTTPS, a successor that gives a chain a node never starts](2104-https-successor-never-starts.md) | fixed |
-| 2105 | [`status` is green beside an oracle that restarted members cannot hear](2105-oracle-without-a-certificate.md) | fixed |
 | 211 | [The advice of `keelhaul send` makes a payment that `--min-penalty` forbade](211-resend-hint-drops-limits.md) | fixed |
 | 212 | [A new stream skips events if settlement's clock steps ahead before its first page](212-stream-skips-after-clock-step.md) | fixed |
-| 2120 | [`send --wait` did not warn that a carried leg may still land](2120-send-wait-did-not-warn-that-a-carried.md) | fixed |
-| 2121 | [A verdict's event left out what a lost block had paid](2121-a-verdicts-event-left-out-what-a-lost.md) | fixed |
-| 2122 | [A subscription to receipts took its client's rate for events](2122-a-subscription-to-receipts-took-its-clients-rate.md) | fixed |
-| 2123 | [A payout was called not made if its tag had been through JSON](2123-a-payout-was-called-not-made-if-its.md) | fixed |
-| 2124 | [A wallet that pads its gas got one promise in each slot](2124-a-wallet-that-pads-its-gas-got-one.md) | fixed |
-| 2125 | [Without an oracle, a late request stops its sender for 10 s](2125-without-an-oracle-a-late-request-stops-its.md) | partly fixed |
-| 2126 | [An estimate that waits gets its wallet's next transaction refused](2126-an-estimate-that-waits-gets-its-wallets-next.md) | open |
-| 2127 | [Small points in which the manual was untrue or silent](2127-small-points-in-which-the-manual-was-untrue.md) | fixed |
 | 213 | [A host name outside ASCII makes the operator's commands panic](213-host-outside-ascii.md) | fixed |
 | 214 | [After a restore, an oracle that holds the lost history stays ready](214-oracle-of-lost-history-stays-ready.md) | fixed |
-| 2140 | [A successor owed a penalty again that it had prepaid](2140-repeated-penalty-becomes-a-debt.md) | fixed |
-| 2141 | [Eight addresses could keep others' long reports out of the record](2141-eight-addresses-keep-long-reports-out.md) | fixed |
-| 2142 | [A successor returned a removed chain's surety a second time](2142-surety-comes-back-twice.md) | partly fixed |
-| 2143 | [A successor refunded a set-off twice, out of another user's ether](2143-set-off-is-refunded-twice.md) | partly fixed |
-| 2144 | [A successor paid a penalty twice if its payout had waited for a chain that was down](2144-backdated-payout-pays-a-penalty-twice.md) | fixed |
-| 2145 | [A finished withdrawal whose payout was pruned counted twice in a successor](2145-finished-withdrawal-counts-twice.md) | partly fixed |
-| 2146 | [An advance takes the balance of a chain that was removed after its payout](2146-advance-takes-a-chain-removed-later.md) | open |
-| 2147 | [A successor returned the rest of a balance that its owner had paid out already](2147-late-balance-comes-back-twice.md) | partly fixed |
-| 2148 | [A successor called a promise honored whose deadline the old record showed as missed](2148-successor-honors-a-missed-deadline.md) | fixed |
 | 215 | [Posts that followers relay fill the links between members, and settlement stops](215-relayed-posts-choke-settlement.md) | fixed |
-| 2150 | [A successor took a guarantor's returned surety](2150-successor-takes-a-returned-surety.md) | fixed |
-| 2151 | [The refund of a set-off was cut by a payout that had another source](2151-later-payout-cuts-a-refund.md) | fixed |
-| 2152 | [A successor pauses a chain that release 4's tool has resumed](2152-ended-pause-comes-back.md) | open |
-| 2153 | [A finished withdrawal counts twice in a successor if the operator has paid it on](2153-withdrawal-paid-on-counts-twice.md) | open |
-| 2154 | [A successor returns a balance that was paid out, if lost balances settled that payout](2154-late-balance-repeats-a-settled-payout.md) | open |
 | 216 | [A deposit that is repeated as advised is confirmed, though another took its nonce](216-repeated-deposit-confirmed-but-lost.md) | fixed |
-| 2160 | [A clock that is set back made an old proof count as new](2160-a-clock-that-is-set-back-made-an.md) | fixed |
-| 2161 | [Slow chains got expired requests executed](2161-slow-chains-got-expired-requests-executed.md) | partly fixed |
-| 2162 | [A fast chain made a stage go back](2162-a-fast-chain-made-a-stage-go-back.md) | fixed |
-| 2163 | [The expected nonce left out promises without a leader](2163-the-expected-nonce-left-out-promises-without-a.md) | partly fixed |
-| 2164 | [An override failed during an upgrade](2164-an-override-failed-during-an-upgrade.md) | fixed |
-| 2165 | [An old machine of release 4 stops its successor](2165-an-old-machine-of-release-4-stops-its.md) | partly fixed |
-| 2166 | [The old process of a moved chain never stops](2166-the-old-process-of-a-moved-chain-never.md) | open |
-| 2167 | [A damaged leader gave up half of the gateways](2167-a-damaged-leader-gave-up-half-of-the.md) | fixed |
-| 2168 | [A chain kept restarted members down with a made-up height](2168-a-chain-kept-restarted-members-down-with-a.md) | fixed |
-| 2169 | [A dead oracle tripled the wait for "nonce too low"](2169-a-dead-oracle-tripled-the-wait-for-nonce.md) | fixed |
 | 217 | [A retired key can sign a promise of a coming block, and `keelhaul verify` accepts it](217-retired-key-forges-for-ever.md) | fixed |
 | 218 | [After two large bundles have spilled, the base fee is refused although the first block has room](218-second-spill-refuses-base-fee.md) | fixed |
-| 2180 | [A resend in doubt exited as a refusal](2180-a-resend-in-doubt-exited-as-a-refusal.md) | fixed |
-| 2181 | [An expired request stayed unknown for ever](2181-an-expired-request-stayed-unknown.md) | fixed |
-| 2182 | [Small errors in the operator's manual and tools](2182-small-errors-in-the-operators-manual-and-tools.md) | fixed |
 | 219 | [A node waits up to 5 ms for each line of its log](219-logging-waits-for-its-file.md) | fixed |
 | 220 | [A bundle that uses one nonce twice is told that the nonce is spent](220-duplicate-nonce-called-spent.md) | fixed |
 | 221 | [`eth_call` and `eth_estimateGas` refuse a transaction whose `data` is null](221-null-data-refused.md) | fixed |
@@ -990,3 +563,442 @@ Of 978 bugs, 876 are fixed, 15 are limits, 59 are partly fixed and 28 are open.
 | 991 | [A short partition between a chain's two nodes breaks its promises](991-partition-between-twins-breaks-promises.md) | fixed |
 | 992 | [A rebuilt node of a chain denies final transactions](992-rebuilt-twin-denies-transactions.md) | fixed |
 | 993 | [Restarted replicas wait out a back-off although all are back](993-back-off-delays-restart.md) | fixed |
+| 1010 | [A bound transfer to the deposit vault is paid as a split](1010-bound-deposit-farms-splits.md) | fixed |
+| 1011 | [A deposed leader can hide a new promise from a look-up](1011-deposed-leader-hides-a-promise.md) | fixed |
+| 1040 | [A gateway calls a new chain unknown after an outage of the sequencers](1040-new-chain-called-unknown.md) | fixed |
+| 1041 | [Under heavy load, a gateway drops the receipts of requests that have waited](1041-shared-batch-loses-its-tree.md) | fixed |
+| 1042 | [Just after a chain's removal, a wallet's resend of a paid leg is refused](1042-resend-refused-after-removal.md) | fixed |
+| 1043 | [Finishing an upgrade closes every chain for up to a slot](1043-finishing-an-upgrade-closes-chains.md) | fixed |
+| 1044 | [A wallet's resend of a promised leg is refused if the leader falls silent](1044-resend-refused-on-a-silent-leader.md) | fixed |
+| 1070 | [A bench that falls behind reports an outage of a network that serves](1070-bench-blames-gateways-for-its-own-lag.md) | fixed |
+| 1071 | [Calls lose their answers when too many busy connections are closing](1071-too-many-closing-connections-lose-answers.md) | fixed |
+| 1100 | [A look-up says `broken` for a transaction that has a newer promise](1100-broken-hides-a-newer-promise.md) | fixed |
+| 1101 | [Another's chain can run without the surety that it should need](1101-chain-escapes-its-surety.md) | fixed |
+| 1102 | [A chain's two nodes seal different blocks if one misses a payout](1102-cut-off-twin-misses-a-payout.md) | partly fixed |
+| 1103 | [Three fault tests allow more than they should](1103-three-judges-allow-too-much.md) | fixed |
+| 1104 | [On a busy host, the rolling upgrade refused a few requests](1104-upgrade-refuses-on-a-busy-host.md) | fixed |
+| 1120 | [On a busy host, requests waited 2 s in a gateway while the leader had room](1120-budget-starves-a-gateway.md) | fixed |
+| 1130 | [A successor repeats or loses payouts, and gives bonds and sureties to the escrow](1130-successor-misplaces-ether.md) | fixed |
+| 1131 | [Ether that is sent to the deposit vault unannounced is lost](1131-vault-swallows-ether.md) | fixed |
+| 1132 | [A removed chain's balances are lost](1132-removed-chain-loses-balances.md) | fixed |
+| 1133 | [An added chain repeats the genesis allocation](1133-added-chain-makes-ether.md) | fixed |
+| 1134 | [A founding or changed chain has another's fee recipient, and no surety](1134-recipient-without-a-surety.md) | fixed |
+| 1140 | [A resend of a paid request gets `unknown_chain` once its chain is forgotten](1140-paid-resend-gets-unknown-chain.md) | fixed |
+| 1141 | [A look-up's stage goes back from `included` to `promised`](1141-included-goes-back-to-promised.md) | fixed |
+| 1142 | [Batches that wait in the book take all of a client's turns](1142-waiting-batches-take-all-turns.md) | fixed |
+| 1143 | [Too many relayed reads cost a client its connection, and its other answers](1143-relayed-reads-cost-a-connection.md) | fixed |
+| 1144 | [The first read of an account 128 full blocks back could get `unavailable`](1144-first-deep-read-times-out.md) | fixed |
+| 1160 | [A wallet's spent nonce gets `outcome_unknown` during a chain's restart](1160-spent-nonce-unknown-in-a-restart.md) | fixed |
+| 1161 | [A file that loses its end under a running node is repaired one block a second](1161-cut-file-is-repaired-one-block-a-second.md) | fixed |
+| 1180 | [A gateway that has just started refuses some requests](1180-restarted-gateway-refuses.md) | fixed |
+| 1200 | [Polls of one filter that overlap report the same blocks](1200-overlapping-polls-repeat-blocks.md) | fixed |
+| 1240 | [A wallet's first call got "already known" after all sequencers had restarted](1240-first-call-already-known.md) | fixed |
+| 1241 | [After a short partition, a chain's blocks become final a second late](1241-finality-resumes-late.md) | fixed |
+| 1242 | [A gateway on a slow link found no promise for a transaction that had one](1242-slow-link-hides-a-promise.md) | fixed |
+| 1250 | [A contract that destroys itself cuts every balance of a leaving chain](1250-destroyed-contract-cuts-all-balances.md) | fixed |
+| 1251 | [A successor makes ether without asking](1251-successor-doubles-a-removed-chain.md) | fixed |
+| 1252 | [remove-chain raises false alarms](1252-false-alarms-of-remove-chain.md) | fixed |
+| 1260 | [A silent gateway keeps a finished Node.js program alive](1260-silent-gateway-keeps-node-alive.md) | fixed |
+| 1261 | [A shared WebSocket that fails is not tried again while requests wait](1261-shared-websocket-is-dialed-once.md) | fixed |
+| 1262 | [Polls of one filter can stall a chain's reads, and an unknown filter's logs panic](1262-lock-of-a-filter-stalls-reads.md) | fixed |
+| 1300 | [A leader that woke from a pause made a chain with a standby seal short](1300-resumed-leader-makes-a-chain-seal-short.md) | fixed |
+| 1301 | [A backup whose link dropped reported success without an EVM chain's blocks](1301-cut-backup-succeeds.md) | fixed |
+| 1302 | [A new member counted as caught up without its copy of an added chain](1302-new-member-lacked-an-added-chain.md) | fixed |
+| 1303 | [`remove-member` removed a chain's last copy](1303-last-copy-of-a-chain-removed.md) | fixed |
+| 1304 | [After a failed fsync, a restarted node took unwritten data for durable](1304-failed-fsync-is-taken-for-durable.md) | fixed |
+| 1305 | [A payout was refused with `block_full`, and made all the same](1305-refused-payout-is-made.md) | fixed |
+| 1306 | [A payout that the client reported as refused was made afterwards](1306-refused-payout-is-made-later.md) | fixed |
+| 1307 | [The example bridge credited a deposit that reverted](1307-bridge-credits-reverted-deposit.md) | fixed |
+| 1308 | [A successor never paid undone promises that only an archive had](1308-undone-promises-in-an-archive-are-unpaid.md) | fixed |
+| 1309 | [`recover` took its own old result for one that had never run](1309-recover-takes-its-old-result-for-unstarted.md) | fixed |
+| 1310 | [A moved member's old directory and anchor proved a false end](1310-moved-members-anchor-proves-a-false-end.md) | fixed |
+| 1311 | [The escrow could leave a successor before old receipts were claimed](1311-escrow-leaves-a-successor-before-old-claims.md) | fixed |
+| 1312 | [A successor said "the fund is spent" while its escrow was full](1312-fund-ignores-later-deposits.md) | fixed |
+| 1313 | [A second recovery ignored the copies of inherited blocks](1313-second-recovery-ignores-inherited-blocks.md) | fixed |
+| 1314 | [A deposit that was repeated in a successor was paid twice](1314-deposit-repeated-in-a-successor.md) | fixed |
+| 1315 | [A new group lacked the blocks that only an archive had](1315-new-group-drops-archived-blocks.md) | fixed |
+| 1316 | [An oracle that lost the oldest file of its record called those blocks pruned](1316-lost-first-file-reads-as-pruned.md) | fixed |
+| 1317 | [A `set-chain` during a long outage of the chain overrode all later ones for as long again](1317-set-chain-in-an-outage-outlasts-later-ones.md) | fixed |
+| 1318 | [A chain that missed settlement around a `set-chain` paid its fees to the old recipient](1318-cut-off-chain-pays-the-old-recipient.md) | fixed |
+| 1319 | [`remove-chain` destroyed ether in a contract that the credits had missed](1319-removal-overlooks-a-contracts-ether.md) | fixed |
+| 1320 | [A transfer to the fee vault of a simulated chain was promised and lost](1320-transfer-to-fee-vault-is-lost.md) | fixed |
+| 1321 | [A bundle that had landed was told to name a later block](1321-paid-bundle-gets-block-full.md) | fixed |
+| 1322 | [A bound leg that was promised or final got `bundle_required`](1322-bound-leg-gets-bundle-required.md) | fixed |
+| 1323 | [After an override, the repeat of a final request was refused](1323-paid-request-refused-after-an-override.md) | fixed |
+| 1324 | [Two equal payouts were both confirmed, and one was made](1324-equal-payouts-confirmed-one-made.md) | fixed |
+| 1325 | [A request whose penalty was paid later got `expired`](1325-admitted-request-called-expired.md) | fixed |
+| 1326 | [After `recover`, every pruned transaction read as null](1326-recover-forgets-pruned-transactions.md) | fixed |
+| 1327 | [One flipped bit made pruned transactions read as null](1327-damaged-index-denies-transactions.md) | fixed |
+| 1328 | [Pruning on a full disk made final transactions read as null](1328-pruning-on-a-full-disk-denies-transactions.md) | fixed |
+| 1329 | [`remove-standby` removed a chain's only working node](1329-remove-standby-took-the-working-node.md) | fixed |
+| 1330 | [A chain that was cut off from settlement answered `latest` without a final payment](1330-latest-is-older-than-the-final-block.md) | fixed |
+| 1331 | [A look-up went final, null, final while an oracle restarted](1331-look-up-null-while-the-archive-is-away.md) | fixed |
+| 1332 | [A successor gave null for inherited promises](1332-successor-denies-inherited-promises.md) | fixed |
+| 1333 | [A request for the next block only was executed in a later one](1333-a-request-for-the-next-block-only-was.md) | partly fixed |
+| 1334 | [A waiting request with a first block lost its last](1334-a-waiting-request-with-a-first-block-lost.md) | fixed |
+| 1335 | [In the SDK, a second `outcome_unknown` had no `options`](1335-second-unknown-loses-options.md) | fixed |
+| 1336 | [`eth_sendBundle` ignored `revertingTxHashes` on an EVM chain](1336-bundle-that-permits-no-revert.md) | fixed |
+| 1337 | [A gateway that was cut off hid an added chain from clients](1337-a-gateway-that-was-cut-off-hid-an.md) | fixed |
+| 1338 | [`keelhaul payout --json` exited with 1 after it had paid](1338-payout-made-but-exits-1.md) | fixed |
+| 1339 | [The flags that `send` printed for a resend failed once the chain had left](1339-resend-fails-after-chain-left.md) | fixed |
+| 1340 | [The stream of receipts skipped its first promises](1340-the-stream-of-receipts-skipped-its-first-promises.md) | fixed |
+| 1341 | [After a lost disk, `eth_getLogs` from `earliest` lacked the older events](1341-earliest-after-a-lost-disk.md) | fixed |
+| 1342 | [With a standby, a filter was called forgotten while its node was only slow](1342-filter-forgotten-beside-a-standby.md) | fixed |
+| 1343 | [A filter of final logs lost events](1343-filter-of-final-logs.md) | fixed |
+| 1344 | [A subscription to logs ignored its range](1344-subscription-ignores-its-range.md) | fixed |
+| 1345 | [A statement had a penalty without its promise](1345-statement-drops-a-claimed-promise.md) | fixed |
+| 1346 | [A statement said `pruned` although an archive had its period](1346-statement-pruned-although-archived.md) | fixed |
+| 1347 | [A statement gave an honored promise the status `unknown`](1347-statement-calls-a-promise-unknown.md) | fixed |
+| 1348 | [A look-up gave the old promise of a leg that was promised anew](1348-look-up-gives-the-older-promise.md) | fixed |
+| 1349 | [A broken transaction read as null after 72 s](1349-broken-transaction-reads-null.md) | fixed |
+| 1350 | [Without settlement, the resend of a final payment got `unavailable`](1350-final-payment-gets-unavailable.md) | fixed |
+| 1351 | [A replaced transaction was told to wait a slot or two](1351-replaced-transaction-gets-sender-recovering.md) | fixed |
+| 1352 | [A refusal's `expectedNonce` counted a leg that had missed](1352-expected-nonce-counts-a-missed-leg.md) | fixed |
+| 1353 | [`keelhaul_slots` said `finalBlock: 0` while no leader was heard](1353-final-block-zero-without-a-leader.md) | fixed |
+| 1354 | [A chain's new node took pruned blocks for lost ones](1354-new-node-takes-pruned-blocks-for-lost.md) | fixed |
+| 1355 | [The wait for a credited payout failed with `pruned` after 16 more](1355-credited-payout-ends-in-pruned.md) | fixed |
+| 1356 | [A request that spent a pending payout was refused if over 64 waited](1356-spend-of-the-65th-payout-is-refused.md) | fixed |
+| 1357 | [The `latest` balance of an EVM chain could not be spent at once](1357-latest-balance-cannot-be-spent.md) | fixed |
+| 1358 | [`status` was green while links that a failover needs were cut](1358-status-green-with-spare-links-cut.md) | fixed |
+| 1359 | [`status` was green with a `network.toml` with which no node could restart](1359-status-green-though-none-can-restart.md) | fixed |
+| 1360 | [Nothing warned that the gateways' certificates for HTTPS expire](1360-https-certificates-expired-unannounced.md) | fixed |
+| 1361 | [`recover` took the predecessor's archive for the successor's](1361-predecessors-archive-forces-a-successor.md) | fixed |
+| 1362 | [A deposit whose nonce was used was awaited for ever, and blocked the next](1362-dead-deposit-blocks-the-next.md) | fixed |
+| 1363 | [`remove-chain` called the pending payouts of a chain that was down lost](1363-removal-calls-pending-payouts-lost.md) | fixed |
+| 1364 | [A contract's `pending` nonce was always 0](1364-pending-nonce-of-a-contract.md) | fixed |
+| 1365 | [`follow chain --account` showed ether that a contract had paid out](1365-follower-shows-spent-ether.md) | fixed |
+| 1366 | [The suggested fee ignored the price of unpaid gas](1366-suggested-fee-ignores-unpaid-gas.md) | fixed |
+| 1367 | [A call after its contract's promised creation was estimated as a transfer](1367-estimate-ignores-a-promised-creation.md) | fixed |
+| 1368 | [An EVM chain estimated a transaction that it would refuse](1368-estimate-of-a-refused-transaction.md) | fixed |
+| 1369 | [`eth_estimateGas` passed transactions that every send refuses](1369-trial-passes-what-sends-refuse.md) | fixed |
+| 1370 | [A bundle that asked for its quoted blocks expired](1370-a-bundle-that-asked-for-its-quoted-blocks.md) | fixed |
+| 1371 | [A minimum penalty of zero was read as the whole penalty](1371-a-minimum-penalty-of-zero-was-read-as.md) | fixed |
+| 1372 | [The advice of too_early was wrong on slow chains](1372-the-advice-of-tooearly-was-wrong-on-slow.md) | partly fixed |
+| 1373 | [A quote ignored the tip and the minimum penalty](1373-a-quote-ignored-the-tip-and-the-minimum.md) | fixed |
+| 1374 | [verify rejected a penalty between a minimum and a cap](1374-verify-rejected-a-penalty-between-a-minimum-and.md) | fixed |
+| 1375 | [The repeat of a request with a small penalty ended as unknown](1375-the-repeat-of-a-request-with-a-small.md) | fixed |
+| 1376 | [A chain's removal wrote an action that the specified rules skip](1376-long-action-was-not-specified.md) | fixed |
+| 1377 | [A full page of events kept the `settlementBlock` and `ageMs` of its first reader](1377-kept-page-has-a-frozen-age.md) | fixed |
+| 1378 | [A client that hung up got other clients' pages of events refused](1378-reader-that-hangs-up-fails-others.md) | fixed |
+| 1379 | [A contract's reason for a revert was taken for an outage of geth](1379-revert-is-taken-for-an-outage.md) | fixed |
+| 1380 | [Indexers did not know the error for too many logs](1380-indexers-and-the-range-error.md) | fixed |
+| 1381 | [Twenty `OPTIONS *` requests hung an HTTPS gateway until its restart](1381-options-hangs-an-https-gateway.md) | fixed |
+| 1382 | [Each request with oversized headers froze an HTTPS gateway for half a second](1382-long-headers-freeze-an-https-gateway.md) | fixed |
+| 1383 | [Slow downloads of a chain's state filled its disk](1383-slow-downloads-fill-a-chains-disk.md) | fixed |
+| 1384 | [After a 15 s outage of a chain's node, its reads stayed down](1384-reads-stay-down-after-an-outage.md) | fixed |
+| 1385 | [`remove-sequencer` left the removed machine's signing key active](1385-removed-sequencer-kept-its-key.md) | fixed |
+| 1386 | [`verify` called a receipt valid that had a second, forged `promise`](1386-verify-accepts-a-doubled-member.md) | fixed |
+| 1387 | [`recover` panicked on a successor that had added a chain](1387-recover-panics-after-an-added-chain.md) | fixed |
+| 1388 | [`recover apply` wrote a successor that no node could load](1388-successor-without-a-chains-node.md) | fixed |
+| 1389 | [A successor kept its chains closed for the length of a lost gap](1389-successor-closed-for-a-lost-gap.md) | fixed |
+| 1390 | [A page of actions that held a payout could not be read](1390-page-with-a-payout-panics.md) | fixed |
+| 1391 | [With 100,000 funded addresses, the oracle never became ready](1391-large-alloc-stopped-the-oracle.md) | fixed |
+| 1392 | [A node whose files had filled its disk could not start with a lower `retain_mib`](1392-full-disk-cannot-be-pruned.md) | fixed |
+| 1393 | [A removed standby that still ran kept its chain from becoming final](1393-removed-standby-stopped-its-chain.md) | fixed |
+| 1394 | [A new sequencer that died without a vote kept the restarted voters down](1394-dead-learner-kept-sequencers-down.md) | fixed |
+| 1395 | [A new member that died without a vote kept the restarted voters down](1395-dead-learner-kept-settlement-down.md) | fixed |
+| 1396 | [One chain with a standby counts as most chains, and can keep settlement down](1396-one-chain-counts-as-most-chains.md) | fixed |
+| 1397 | [One block with many logs stopped subscriptions and filters](1397-many-logs-stop-subscriptions.md) | fixed |
+| 1398 | [While geth worked on one slow read, the chain's node answered nobody](1398-slow-read-blocks-a-chains-port.md) | fixed |
+| 1399 | [One `eth_createAccessList` every 5 s made other clients' estimates fail](1399-access-list-shuts-out-estimates.md) | fixed |
+| 1400 | [A free `eth_call` of 28 bytes wrote 4 MB to geth's log](1400-free-reads-fill-the-log-of-geth.md) | fixed |
+| 1401 | [A frozen geth went unnoticed, and its promises broke](1401-stalled-log-freezes-geth.md) | fixed |
+| 1402 | [Gas that was never used kept out transfers at any fee](1402-unused-gas-keeps-out-transfers.md) | fixed |
+| 1403 | [With any `Upgrade` header, a chain's downloads were free of the rate limit](1403-upgrade-header-makes-downloads-free.md) | fixed |
+| 1404 | [An idle WebSocket kept half a MiB of parsed headers](1404-parsed-headers-escape-the-memory-limit.md) | fixed |
+| 1405 | [Slow readers held twice the memory limit](1405-slow-readers-held-twice-the-memory-limit.md) | fixed |
+| 1406 | [One address's look-ups took half a core at every sequencer](1406-look-ups-storm-the-sequencers.md) | fixed |
+| 1407 | [Downloads took no turns](1407-downloads-took-no-turns.md) | fixed |
+| 1408 | [`remove-chain` hung if its gateway died](1408-removal-hangs-on-a-dead-gateway.md) | fixed |
+| 1409 | [A wait for a payout never ended at a gateway that was cut off](1409-payout-wait-hangs-at-cut-off-gateway.md) | fixed |
+| 1410 | [The stream of receipts never ended](1410-the-stream-of-receipts-never-ended.md) | fixed |
+| 1411 | [Look-ups held up payments in the SDK](1411-lookups-held-up-payments-in-the-sdk.md) | fixed |
+| 1412 | [A repeat with the options that the client had returned never ended in `expired`](1412-expired-request-stays-unknown.md) | fixed |
+| 1413 | [`pack` shipped a removed standby's key to its chain's host](1413-pack-shipped-a-standbys-key.md) | fixed |
+| 1414 | [The public dashboard showed a node's private addresses and paths](1414-dashboard-showed-addresses.md) | fixed |
+| 1415 | [`keelhaul up` failed once an added EVM chain's geth had lost its directory](1415-up-failed-without-geths-directory.md) | fixed |
+| 1416 | [geth could not start in a directory with a long path](1416-geth-cannot-start-in-a-long-directory.md) | fixed |
+| 1417 | [With a long election timeout, one silent leader broke promises](1417-long-election-timeout-breaks-promises.md) | fixed |
+| 1418 | [A node that did not know of its standby won with blocks that lacked legs](1418-node-that-does-not-know-its-standby-seals-short.md) | fixed |
+| 1419 | [`remove-member` left a majority that could not copy a chain](1419-majority-that-cannot-copy-a-chain.md) | fixed |
+| 1420 | [`remove-standby` was accepted while no peer could reach the other node](1420-remove-standby-behind-a-firewall.md) | fixed |
+| 1421 | [`admin pause` failed once more chains were paused than the genesis had](1421-pause-failed-after-add-chain.md) | fixed |
+| 1422 | [After `init --https`, `collateral deposit` and `remove-chain` failed](1422-operator-commands-fail-with-https.md) | fixed |
+| 1423 | [The rolling restart refused an EVM chain's requests](1423-restart-of-geth-refused-requests.md) | fixed |
+| 1424 | [The restart of a chain refused the requests that waited](1424-the-restart-of-a-chain-refused-the-requests.md) | partly fixed |
+| 1425 | [Penalties that a surety had repaid were subtracted from it again](1425-repaid-loss-eats-a-new-surety.md) | fixed |
+| 1426 | [At `max_accounts`, an EVM chain refused every contract call](1426-account-limit-refuses-calls.md) | partly fixed |
+| 1427 | [A request that had waited over 2 s was never repriced](1427-a-request-that-had-waited-over-2-s.md) | fixed |
+| 1428 | [The receipts of a failover could not be fetched again](1428-receipts-of-a-failover-are-not-kept.md) | fixed |
+| 1429 | [400 look-ups at once gave receipts without signatures](1429-concurrent-look-ups-lose-signatures.md) | fixed |
+| 1430 | [While a follower was cut off, look-ups took 500 ms and lost their signatures](1430-cut-off-follower-costs-signatures.md) | fixed |
+| 1431 | [No command could pay out, deposit or send to a chain named `Quay`](1431-chain-with-capitals.md) | fixed |
+| 1432 | [A blob transaction was refused as `too_large`](1432-blob-refused-as-too-large.md) | fixed |
+| 1501 | [Ether that a contract sent to the deposit vault was lost for good](1501-contract-burns-ether-in-deposit-vault.md) | partly fixed |
+| 1502 | [`remove-chain` ended a chain's contracts with no stop, and its copies were erased](1502-removal-ends-contracts-unannounced.md) | fixed |
+| 1503 | [A successor left valid receipts unpaid](1503-successor-leaves-receipts-unpaid.md) | partly fixed |
+| 1504 | [A receipt that an override had lost lapsed after five minutes](1504-lost-receipts-lapse-after-five-minutes.md) | fixed |
+| 1505 | [A successor can undo final transactions, and misplace ether](1505-successor-undoes-and-misplaces.md) | partly fixed |
+| 1506 | [After a power cut, damage to the last second of a member's Raft log passed for a torn write](1506-damage-passes-for-a-torn-write.md) | fixed |
+| 1507 | [Two processes under one node's name can give a position twice](1507-two-processes-under-one-name.md) | fixed |
+| 1508 | [A surety repaid promises that the operator had lost](1508-surety-pays-for-the-operators-losses.md) | partly fixed |
+| 1509 | [A chain's disk has no copy in the first moments of an upgrade from 818bb0a](1509-a-chains-disk-has-no-copy-in-the.md) | open |
+| 1510 | [A promise that an override had lost looked like none](1510-lost-promise-reads-null.md) | fixed |
+| 1511 | [`pending` counted a leg that its chain had lost](1511-pending-nonce-counts-a-lost-leg.md) | fixed |
+| 1512 | [A repair takes one member's verdicts on trust](1512-a-repair-takes-one-members-verdicts-on-trust.md) | partly fixed |
+| 1513 | [Small departures from Ethereum's nodes](1513-small-departures-from-ethereum.md) | partly fixed |
+| 1514 | [The audit passed over a chain that did not add up its accounts](1514-audit-passes-over-a-chain.md) | fixed |
+| 1515 | [Full disks stopped all members at once, with promises open](1515-full-disks-stopped-all-members.md) | fixed |
+| 1516 | [Some stores grow without bound](1516-some-stores-grow-without-bound.md) | open |
+| 1517 | [Anyone with ether can fill the account tables](1517-anyone-with-ether-can-fill-the-account-tables.md) | partly fixed |
+| 1518 | [A hostile chain can take penalties, and fill the sequencers' tables](1518-hostile-chain-takes-penalties.md) | partly fixed |
+| 1520 | [One hostile sequencer could order an override, and use up the eras](1520-one-sequencer-orders-overrides.md) | partly fixed |
+| 1521 | [A stolen key does harm after its retirement, and the operator's cannot be changed](1521-stolen-key-binds-after-its-retirement.md) | open |
+| 1522 | [Only gateways can serve TLS](1522-only-gateways-can-serve-tls.md) | fixed |
+| 1523 | [An override breaks the promises whose legs it drops](1523-an-override-breaks-the-promises-whose-legs-it.md) | open |
+| 1524 | [A geth that loses its disk closes its chain for long](1524-a-geth-that-loses-its-disk-closes-its.md) | open |
+| 1527 | [An override can keep chains closed for over 45 s](1527-an-override-can-keep-chains-closed-for-over.md) | open |
+| 1529 | [A genesis with an escrow of 1,000 wei, or a `largePenalty` above `maxPenalty`, was accepted](1529-absurd-collateral-in-a-genesis.md) | fixed |
+| 1530 | [A simulated successor once called a promise honored whose leg had not landed](1530-simulated-successor-honored-a-lost-leg.md) | open |
+| 1532 | [The simulation's judge reads for so long that the record is pruned meanwhile](1532-judge-outlasts-the-record.md) | fixed |
+| 1535 | [Requests are refused for 25 s after a stall](1535-requests-are-refused-for-25-s-after-a.md) | limit |
+| 1553 | [The operator states a leaving chain's balances, and users cannot leave by themselves](1553-operator-states-a-leaving-chains-balances.md) | open |
+| 1555 | [Ether that a successor counts as an advance exists twice](1555-an-advance-exists-twice.md) | partly fixed |
+| 1557 | [Splits and hidden receipts must be reported within minutes](1557-splits-and-hidden-receipts-lapse.md) | partly fixed |
+| 1558 | [A binding is ignored until release 3 is in force](1558-a-binding-is-ignored-until-release-3-is.md) | fixed |
+| 1559 | [A promise that was pruned looked like none](1559-pruned-promise-reads-null.md) | fixed |
+| 1562 | [`keelhaul send` left its bundles unbound](1562-send-leaves-bundles-unbound.md) | fixed |
+| 1563 | [The sequencers take an EVM chain's credits on trust](1563-evm-credits-are-taken-on-trust.md) | open |
+| 1565 | [A promise is broken and paid, and its transaction lands afterwards](1565-broken-promise-may-still-land.md) | partly fixed |
+| 1568 | [A receipt could not be fetched again while its signer was down](1568-receipt-needs-its-signer.md) | fixed |
+| 1569 | [A successor forgot pauses and `finish-upgrade`](1569-successor-forgets-pauses-and-the-release.md) | fixed |
+| 1570 | [`pending` ignored promises on an EVM chain, and cannot always be spent on a slow one](1570-pending-credit-on-a-slow-chain.md) | partly fixed |
+| 1573 | [An offline check accepts a key that was retired after its list of signers was saved](1573-offline-checks-trust-an-old-list.md) | partly fixed |
+| 1574 | [`memory_mib` does not bound what clients hold](1574-memorymib-does-not-bound-what-clients-hold.md) | fixed |
+| 1575 | [A call gets `exposure_limit` in a batch, and a receipt alone](1575-a-batch-has-another-default-penalty.md) | open |
+| 1576 | [A long split of a chain with a standby breaks promises](1576-split-chain-breaks-promises.md) | partly fixed |
+| 1577 | [A receipt waited for only one of the two nodes of its chain](1577-receipt-waits-for-one-node-of-two.md) | fixed |
+| 1578 | [G35 excused a rollback of under 50 ms](1578-g35-excused-a-short-rollback.md) | fixed |
+| 1579 | [G35 excused sequencers that passed over a late chain](1579-g35-excused-a-late-chain.md) | fixed |
+| 1580 | [G35 excused members that passed over a silent witness](1580-g35-excused-a-silent-witness.md) | fixed |
+| 1584 | [A look-up is `unavailable` in a stall or in overload](1584-look-up-needs-the-leaders-log.md) | partly fixed |
+| 1586 | [G11 excused a wrong `pending` while the leader did not hear the chain](1586-pending-needs-the-leader-to-hear-the-chain.md) | fixed |
+| 1588 | [Chains that lie can keep restarted sequencers down](1588-lying-chains-keep-sequencers-down.md) | partly fixed |
+| 1589 | [A waiting request can be admitted after its client has left](1589-a-waiting-request-can-be-admitted-after-its.md) | open |
+| 1590 | [Sixteen accounts could keep everybody's partial payouts out](1590-others-block-partial-payouts.md) | fixed |
+| 1591 | [Busy addresses keep newcomers out of a full gateway](1591-busy-addresses-keep-newcomers-out-of-a-full.md) | partly fixed |
+| 1593 | [After a long split of a chain's two nodes, the judge passed any missed leg](1593-after-a-long-split-of-a-chains-two.md) | fixed |
+| 1594 | [A pause of all sequencers until the deadlines breaks decided promises](1594-a-pause-of-all-sequencers-until-the-deadlines.md) | partly fixed |
+| 1595 | [The judge passed a promise for a sealed block if most sequencers died in a stall](1595-the-judge-passed-a-promise-for-a-sealed.md) | fixed |
+| 1596 | [Changes of replicas amid faults excused every wait and miss](1596-changes-of-replicas-excused-everything.md) | fixed |
+| 1597 | [A successor can misplace ether once most members have lost data](1597-a-successor-can-misplace-ether.md) | partly fixed |
+| 1598 | [A failed read of the record ended a seed as passed](1598-a-failed-read-passed-a-seed.md) | fixed |
+| 1599 | [A final block that no disk has is gone](1599-what-no-disk-has-is-gone.md) | limit |
+| 1600 | [A sender is refused until finality, although its legs land](1600-a-sender-is-refused-though-its-legs-land.md) | fixed |
+| 1601 | [A wallet's "nonce too low" takes about ten round trips to its chain](1601-nonce-too-low-takes-many-round-trips.md) | open |
+| 1602 | [A network that is ready and has served may refuse again for seconds](1602-a-settled-network-still-refuses.md) | open |
+| 1603 | [The schedule `changes` is judged more loosely than the guarantees say](1603-the-schedule-changes-is-judged-loosely.md) | partly fixed |
+| 1604 | [The load generator takes back the nonces of a doomed bundle at once](1604-the-load-generator-repairs-nonces-at-once.md) | fixed |
+| 1605 | [The model of overload passed a wait of 350 ms in silence](1605-overload-model-passed-350-ms.md) | fixed |
+| 1606 | [With the race detector, the test of overload passes though the queue never refuses](1606-overload-test-is-lenient-with-the-race-detector.md) | open |
+| 1607 | [The test of a failover on slow disks did not have the shipped cut-off](1607-the-test-of-a-failover-on-slow-disks.md) | fixed |
+| 1608 | [After the loss of most disks, an applied index of the log may be used again](1608-an-unseen-index-is-used-again.md) | limit |
+| 1609 | [No test had the boundaries at which a leader makes way](1609-boundaries-of-leadership-untested.md) | fixed |
+| 1610 | [The audit allowed the highest gas limit that a chain ever had](1610-audit-used-the-highest-gas-limit.md) | fixed |
+| 1611 | [The judge took two of five replicas for a majority](1611-two-of-five-excused-as-a-majority.md) | fixed |
+| 1700 | [The SDK signed a payment without a recipient, and its ether was lost](1700-call-without-to-burns-its-value.md) | fixed |
+| 1701 | [The SDK's documented repeat of a payout got `malformed`](1701-payout-repeat-is-malformed.md) | fixed |
+| 1702 | [In the SDK, the repeat of a paid request with `bind` got `malformed`](1702-repeat-with-bind-is-malformed.md) | fixed |
+| 1703 | [A payout that a successor had lost could never be repeated](1703-lost-payouts-nonce-can-never-pay.md) | fixed |
+| 1720 | [`recover` overlooked intact disks in deep directories](1720-recover-overlooks-deep-directories.md) | fixed |
+| 1721 | [A successor called the receipts of a deleted key invalid](1721-deleted-keys-void-old-receipts.md) | fixed |
+| 1722 | [An archive oracle pruned after a succession](1722-archive-oracle-prunes-after-a-succession.md) | fixed |
+| 1723 | [A successor dropped an EVM chain's open legs, and so split bundles](1723-successor-drops-an-evm-chains-open-legs.md) | fixed |
+| 1724 | [A repeat got its old, broken receipt, and was then executed](1724-waiting-repeat-gets-its-broken-receipt.md) | fixed |
+| 1725 | [`follow record` ran on after a succession, and called an undone payment honored](1725-outsiders-outlive-a-succession.md) | fixed |
+| 1726 | [A claimed promise that was paid was looked up as `promised`](1726-claimed-promise-reads-as-promised.md) | fixed |
+| 1727 | [An archive with a gap made look-ups of fresh promises `unavailable`](1727-gap-in-an-archive-hides-fresh-promises.md) | fixed |
+| 1728 | [`status` was green while an interrupted `remove-chain` kept a chain's ether frozen](1728-status-green-with-a-closed-chain.md) | fixed |
+| 1729 | [A new group in a successor undid a `resume`](1729-new-group-undoes-a-resume.md) | fixed |
+| 1730 | [A restart of the sequencers dropped the suggested price](1730-a-restart-of-the-sequencers-dropped-the-suggested.md) | fixed |
+| 1731 | [A gateway that stopped hung up on a call of a slow chain](1731-a-gateway-that-stopped-hung-up-on-a.md) | fixed |
+| 1732 | [On a slightly quick chain, a wallet's transaction had fewer than 8 blocks](1732-quick-chain-gives-too-few-blocks.md) | fixed |
+| 1733 | [A promise was listed in the statements of two adjacent periods](1733-claimed-promise-is-in-two-statements.md) | fixed |
+| 1740 | [After a stall of over half the grace period, requests are refused for a moment longer](1740-refusals-after-a-long-stall.md) | open |
+| 1741 | [An EVM chain that missed settlement's last block never sealed for a successor](1741-evm-chain-never-seals-for-a-successor.md) | fixed |
+| 1742 | [An EVM block that was sealed in an outage of settlement could keep a former gas limit](1742-evm-block-with-a-former-gas-limit.md) | fixed |
+| 1743 | [Final blocks of an EVM chain went back to a discarded header](1743-final-evm-block-shows-a-discarded-header.md) | fixed |
+| 1744 | [A pause of settlement's leader made reads of `latest` unavailable](1744-paused-member-fails-latest-reads.md) | fixed |
+| 1750 | [After `recover`, a sender's latest payment was forgotten](1750-recover-forgets-latest-payments.md) | fixed |
+| 1751 | [While one oracle is down, an unknown hash is `unavailable` once the record is pruned](1751-absent-oracle-is-taken-for-an-archive.md) | partly fixed |
+| 1752 | [`send --penalty` accepted any penalty](1752-penalty-flag-accepted-any-penalty.md) | fixed |
+| 1760 | [A successor took a pending payout for another that the chain had credited](1760-pending-payout-taken-for-another.md) | fixed |
+| 1761 | [`recover` could take the open legs of the twin that had fewer](1761-recover-takes-the-wrong-twins-open-legs.md) | fixed |
+| 1762 | [A node could start in the middle of an interrupted recovery](1762-node-starts-in-an-interrupted-recovery.md) | fixed |
+| 1763 | [The repeat of a paid deposit exited with the code of a refusal](1763-repeated-deposit-exits-as-refused.md) | fixed |
+| 1770 | [`finish-upgrade` could return before the sequencers applied the new rules](1770-finish-upgrade-returned-early.md) | fixed |
+| 1771 | [A repeated `set-chain` was recorded twice](1771-set-chain-recorded-twice.md) | fixed |
+| 1772 | [`collateral deposit --nonce` took another payer's deposit for its own](1772-deposit-of-another-payer.md) | fixed |
+| 1773 | [`remove-chain` hung if the chain's node died during the removal](1773-remove-chain-hung-when-the-chain-died.md) | fixed |
+| 1774 | [A number with a leading zero was read as octal](1774-leading-zero-was-octal.md) | fixed |
+| 1775 | [After going back to release 4 and forward again, pruned blocks count as lost](1775-going-back-made-pruned-blocks-missing.md) | fixed |
+| 1780 | [While geth was paused, calls were told that their execution took too long](1780-paused-geth-blames-the-call.md) | fixed |
+| 1781 | [After a fault, a filter silently repeated blocks at another gateway](1781-filter-repeats-at-another-gateway.md) | fixed |
+| 1782 | [An EVM chain's blocks do not show the gas limit that `set-chain` has set](1782-evm-header-shows-another-gas-limit.md) | open |
+| 1790 | [remove-chain destroyed more ether than --abandon allowed](1790-removechain-destroyed-more-ether-than-abandon-allowed.md) | fixed |
+| 1791 | [After an outage, two equal payouts were confirmed and one was made](1791-after-an-outage-two-equal-payouts-were-confirmed.md) | fixed |
+| 1792 | [A revoked API key made a paid repeat read as refused](1792-a-revoked-api-key-made-a-paid-repeat.md) | fixed |
+| 1793 | [The wait for a credited payout denied it](1793-the-wait-for-a-credited-payout-denied-it.md) | fixed |
+| 1794 | [The SDK signed a payment with a memo and no recipient](1794-the-sdk-signed-a-payment-with-a-memo.md) | fixed |
+| 1795 | [The wait for a payout that a successor had lost never ended](1795-the-wait-for-a-payout-that-a-successor.md) | fixed |
+| 1796 | [A bundle's repaid penalty was subtracted from a surety again](1796-a-bundles-repaid-penalty-was-subtracted-from-a.md) | fixed |
+| 1797 | [Overlapping calls put one payout into the record ten times](1797-overlapping-calls-put-one-payout-into-the-record.md) | fixed |
+| 1798 | [An idle Go pipeline counted its blocks from before a gap](1798-an-idle-go-pipeline-counted-its-blocks-from.md) | fixed |
+| 1799 | [The SDK signed a value that was no number as zero](1799-the-sdk-signed-a-value-that-was-no.md) | fixed |
+| 1800 | [An archive that lost its oldest files with their mark called those blocks pruned](1800-archive-loses-its-start-mark.md) | fixed |
+| 1801 | [A node could not start on a full btrfs, so it could not prune](1801-full-btrfs-cannot-be-pruned.md) | fixed |
+| 1810 | [`keelhaul recover` dropped legs that an intact chain had acknowledged](1810-recover-drops-acknowledged-legs.md) | fixed |
+| 1811 | [The judge forgot the faults of a standby that was replaced later](1811-judge-forgot-a-replaced-standby.md) | fixed |
+| 1820 | [A late seal left an EVM block no time to execute](1820-late-seal-leaves-no-time-to-execute.md) | fixed |
+| 1821 | [A successor limited the key that was in use, once a change of key had begun](1821-fund-limits-the-key-in-use.md) | fixed |
+| 1822 | [A successor closed the window of a receipt that an override had lost](1822-successor-closes-an-overrides-window.md) | fixed |
+| 1823 | [In a successor, a deposit that was never made was reported as made](1823-successor-confirms-another-payers-deposit.md) | fixed |
+| 1824 | [A dead member counted as having space](1824-dead-member-counts-as-having-space.md) | fixed |
+| 1825 | [A window that a successor had opened again never closed](1825-reopened-window-never-closes.md) | fixed |
+| 1826 | [Restarted voters forgot the learner](1826-restarted-voters-forget-the-learner.md) | fixed |
+| 1827 | [The only current replica never won if the others took it for a learner](1827-newest-replica-never-wins.md) | fixed |
+| 1828 | [A sudden rise in latency to settlement stops a chain's finality](1828-rise-in-latency-ends-finality.md) | fixed |
+| 1830 | [After a pause of its node, a filter skipped a block](1830-after-a-pause-of-its-node-a-filter.md) | fixed |
+| 1831 | [A payment to a contract from a factory was estimated as a transfer](1831-a-payment-to-a-contract-from-a-factory.md) | fixed |
+| 1832 | [After a pause of its gateway, viem lost a filter's changes](1832-paused-gateway-makes-a-filter-skip.md) | fixed |
+| 1833 | [While a standby still ran release 4, a filter gave nothing at another gateway](1833-half-upgraded-chain-gives-empty-polls.md) | fixed |
+| 1834 | [After a chain went back to release 4, the polls of its filters hung](1834-going-back-hangs-filters.md) | fixed |
+| 1835 | [After a restart of a lone node, another gateway denies a filter that is still kept](1835-second-gateway-denies-a-kept-filter.md) | fixed |
+| 1836 | [On an idle chain with small blocks, a large call is always `underpriced` at the suggested price](1836-large-call-is-always-underpriced.md) | fixed |
+| 1837 | [After an override, a final transaction was called `missed`](1837-landed-leg-missed-after-override.md) | fixed |
+| 1838 | [A successor called a payment `missed` whose ether the recipient held](1838-paid-leg-missed-in-successor.md) | fixed |
+| 1839 | [A bundle's leg was called `missed` while a request for it waited](1839-waiting-leg-called-missed.md) | fixed |
+| 1840 | [In a successor, the repeat of a credited payout was told that it was not made](1840-tagged-repeat-denies-a-credited-payout.md) | fixed |
+| 1841 | [An admitted request whose expiry outlasts the oracles' retention gets `expired`](1841-admitted-request-expired-after-pruning.md) | fixed |
+| 1842 | [A broken transaction reads as null while the archive oracle is away](1842-broken-transaction-null-without-archive.md) | fixed |
+| 1850 | [Restarted members wait for an added chain that has never run](1850-restarted-members-wait-for-an-added-chain-that.md) | open |
+| 1851 | [With the operator gone, restarted members judged nothing and took no claim](1851-absent-operator-stops-all-claims.md) | fixed |
+| 1852 | [Sequencers that go back with their network.toml ignore an added chain](1852-old-file-hides-an-added-chain.md) | fixed |
+| 1853 | [Empty members pass over silent witnesses after 3 s, and found a second record](1853-empty-members-pass-over-witnesses.md) | fixed |
+| 1854 | [A chain shows a final block before it has saved the attestation](1854-killed-chain-forgets-its-attestation.md) | fixed |
+| 1855 | [One dead chain keeps restarted sequencers down, although all gateways kept running](1855-running-gateways-cannot-vouch.md) | fixed |
+| 1860 | [The renewal of a gateway's certificate could lose a receipt](1860-the-renewal-of-a-gateways-certificate-could-lose.md) | fixed |
+| 1861 | [Members pass over a chain whose attestation they cannot check](1861-members-pass-over-a-chain-whose-attestation-they.md) | fixed |
+| 1862 | [A moved node stays out for as long as its old process exists](1862-a-moved-node-stays-out-for-as-long.md) | fixed |
+| 1880 | [A vault was accepted in `alloc`, and as a fee recipient](1880-vault-in-alloc-or-as-fee-recipient.md) | fixed |
+| 1881 | [A third recovery revived blocks that the first had undone](1881-third-recovery-revives-undone-blocks.md) | fixed |
+| 1882 | [A damaged `notes.json` failed every backup](1882-damaged-notes-fail-a-backup.md) | fixed |
+| 1883 | [A successor from an old backup keeps its chains closed while they catch up](1883-old-backup-keeps-chains-closed.md) | open |
+| 1884 | [One payment in a lost block voided all of a beneficiary's undone receipts](1884-one-lost-payment-voids-all-claims.md) | fixed |
+| 1885 | [A removed chain's returned balances voided their owners' claims in a successor](1885-returned-balance-voids-claims.md) | fixed |
+| 1886 | [A successor listed the kept legs of an old undone bundle as missed](1886-successor-calls-kept-legs-missed.md) | fixed |
+| 1887 | [One advance made a successor destroy a removed chain's balances, or a deposit](1887-an-advance-destroys-balances-and-deposits.md) | fixed |
+| 1900 | [The wait for a payout takes an equal payout of another call for its own](1900-wait-takes-another-calls-payout.md) | fixed |
+| 1901 | [A repeat with its tag denies a payout that a repeat without the tag has made](1901-tagged-repeat-denies-an-untagged-one.md) | fixed |
+| 1902 | [A request whose promise an override has lost gets `expired`](1902-expired-after-an-override.md) | partly fixed |
+| 1903 | [An old payment on a removed chain reads as null](1903-removed-chains-payment-reads-null.md) | fixed |
+| 1904 | [A leg that does not fit the open block waits for its quoted block until it has expired](1904-spilled-leg-waits-beyond-its-expiry.md) | fixed |
+| 1905 | [In a browser, the SDK reports payments as refused that are made](1905-browser-resend-reads-as-refused.md) | fixed |
+| 1906 | [The Go client gives one payout another's tag](1906-payout-gets-anothers-tag.md) | fixed |
+| 1907 | [In a partition, an EVM chain's pending balance omits a promised payment](1907-evm-pending-balance-omits-a-promise.md) | fixed |
+| 1908 | [While its chain is down, a bound leg whose nonce is spent gets `bundle_required`](1908-spent-nonce-gets-bundle-required.md) | fixed |
+| 1909 | [A new stream of receipts that is slow to start ends with `pruned`, or stalls](1909-new-stream-ends-pruned.md) | fixed |
+| 1910 | [After a power cut, `keelhaul_slots` gives the `finalBlock` 0](1910-slots-say-final-block-zero.md) | partly fixed |
+| 1920 | [Redirects, handshakes and malformed requests cost nothing](1920-redirects-handshakes-and-malformed-requests-cost-nothing.md) | fixed |
+| 1921 | [A poll of an EVM chain's logs has no bound in bytes](1921-a-poll-of-an-evm-chains-logs-has.md) | fixed |
+| 1922 | [Large batches that wait take all of a client's turns](1922-large-batches-that-wait-take-all-of-a.md) | partly fixed |
+| 1923 | [An address with over 50 WebSockets loses some when a chain falls silent](1923-an-address-with-over-50-websockets-loses-some.md) | open |
+| 1924 | [A silent gateway can hold a finished Node.js program for 10 s](1924-a-silent-gateway-can-hold-a-finished-nodejs.md) | partly fixed |
+| 1940 | [A seed's story differs between two clones of one commit](1940-a-seeds-story-differs-between-two-clones-of.md) | fixed |
+| 1941 | [After a power cut, the members waited for a chain that had been removed](1941-after-a-power-cut-the-members-waited-for.md) | fixed |
+| 1942 | [A repeat waited for another request's chain, and a judge lacked a chain that leaves mute](1942-two-fresh-seeds-of-whole-nodes-fail-for.md) | fixed |
+| 1943 | [A judge left a damaged leader running, and blamed its answer to a late resend](1943-a-judge-left-a-damaged-leader-running.md) | fixed |
+| 1960 | [After a power cut, a new geth never started again](1960-geth-never-starts-after-a-power-cut.md) | fixed |
+| 1961 | [`keelhaul verdict` did not warn that a carried leg may still land](1961-verdict-omits-may-still-land.md) | fixed |
+| 1962 | [A deposit that a successor had kept confirmed a new, equal one](1962-kept-deposit-confirms-another.md) | fixed |
+| 1963 | [The repeat of a whole balance's payout got `nonce_too_low` although it was made](1963-whole-balance-payout-denied.md) | fixed |
+| 1964 | [A missed leg read `open` again once its block was pruned](1964-missed-leg-reads-open-again.md) | fixed |
+| 1965 | [After a full disk, the retry of `backup` was refused with "not empty"](1965-backup-refuses-its-retry.md) | fixed |
+| 1966 | [A key that was drawn and never registered could not be retired](1966-unregistered-key-cannot-be-retired.md) | fixed |
+| 1967 | [A successor's plan said that no verdict would be lost](1967-plan-hides-lost-verdicts.md) | fixed |
+| 1968 | [A successor from a backup reopened a chain that release 4's tool had paused](1968-pause-of-release-4-has-no-note.md) | partly fixed |
+| 1980 | [The twin that lacks a leg seals an empty block before its deadline](1980-the-twin-that-lacks-a-leg-seals-an.md) | fixed |
+| 1981 | [A rebuild drops the legs that a chain has acknowledged](1981-a-rebuild-drops-the-legs-that-a-chain.md) | fixed |
+| 1982 | [A gateway's first filter gets `outcome_unknown` on a healthy network](1982-a-gateways-first-filter-gets-outcomeunknown-on-a.md) | fixed |
+| 1983 | [One pruned hash ends a subscription to receipts](1983-one-pruned-hash-ends-a-subscription-to-receipts.md) | fixed |
+| 2000 | [A successor counted a lost withdrawal twice, and refused every request](2000-lost-withdrawal-stops-a-successor.md) | fixed |
+| 2001 | [One pruned payout made a successor destroy a removed chain's balances](2001-pruned-payout-destroys-balances.md) | fixed |
+| 2002 | [A successor cut a removed chain's balances by an advance, and collected that too](2002-settled-advance-still-cuts-balances.md) | fixed |
+| 2003 | [A second successor took an inherited advance from the escrow](2003-second-successor-burns-escrow.md) | fixed |
+| 2004 | [A successor landed one deposit twice](2004-successor-lands-a-deposit-twice.md) | fixed |
+| 2005 | [A successor's own penalty went back to the escrow](2005-advance-takes-a-new-penalty.md) | partly fixed |
+| 2006 | [One penalty in a pruned block voided two claims](2006-one-lost-penalty-voids-two-claims.md) | fixed |
+| 2007 | [A stranger's penalty voided the claims of a removed chain's owners](2007-strangers-penalty-voids-claims.md) | fixed |
+| 2030 | [A repeat with its tag takes another process's untagged payout for its own](2030-tagged-repeat-takes-an-untagged-payout.md) | fixed |
+| 2031 | [A gateway denies a filter while another restores thousands of old ones](2031-filter-denied-while-old-ones-are-restored.md) | fixed |
+| 2032 | [A broken promise reads as null while an oracle that prunes later restarts](2032-broken-promise-null-while-an-oracle-restarts.md) | fixed |
+| 2033 | [A stream that is opened just after an override ends with `pruned`](2033-new-stream-after-an-override.md) | fixed |
+| 2034 | [One small call in each block keeps a large call `underpriced`](2034-large-call-underpriced-beside-one-user.md) | fixed |
+| 2035 | [The repeat of a bundle from beyond the index is `unavailable` for ever](2035-old-bundle-unavailable-for-ever.md) | fixed |
+| 2050 | [The surcharge got a client's retry after `underpriced` refused](2050-surcharge-refuses-an-honest-retry.md) | fixed |
+| 2051 | [A quote left out the price of a new account](2051-quote-omits-the-price-of-an-account.md) | fixed |
+| 2052 | [`POST /chain/.` was never refused beyond the address's rate](2052-redirects-are-never-refused.md) | fixed |
+| 2053 | [`bench --config` did not trust the generated certificates](2053-bench-ignores-the-trust-file.md) | fixed |
+| 2054 | [Turning HTTPS on for running members broke commands and the loop of restarts](2054-https-cannot-be-turned-on-for-running-members.md) | fixed |
+| 2070 | [The old process of a moved node never stops](2070-the-old-process-of-a-moved-node-never.md) | fixed |
+| 2072 | [A gateway requires an entry that only one sequencer had](2072-a-gateway-requires-an-entry-that-only-one.md) | fixed |
+| 2073 | [A member that only lags disputes a true block](2073-a-member-that-only-lags-disputes-a-true.md) | open |
+| 2080 | [In a successor, the repeat of a credited payout said that it was not made](2080-successor-denies-a-made-payout.md) | fixed |
+| 2081 | [A prepaid advance gave a user's balance on another chain to the escrow](2081-prepaid-advance-takes-later-ether.md) | fixed |
+| 2082 | [A successor cut a removed chain's balance by an advance that lost balances should pay](2082-set-off-skips-lost-balances.md) | fixed |
+| 2083 | [A withdrawal whose payout was pruned counted twice in a successor](2083-covered-withdrawal-counts-twice.md) | fixed |
+| 2084 | [A second recovery cancelled a withdrawal for an advance whose window had closed](2084-second-recovery-cancels-a-withdrawal.md) | fixed |
+| 2085 | [A prepaid advance takes the penalty of another promise of the predecessor](2085-advance-takes-another-old-penalty.md) | partly fixed |
+| 2100 | [A moved member's old process reports for its successor in an election](2100-old-process-reports-in-an-election.md) | fixed |
+| 2101 | [A leader with a damaged archive does not hand over](2101-damaged-leader-stays.md) | fixed |
+| 2102 | [A pruned block beside a dead standby reads as a silent chain](2102-pruned-beside-a-dead-standby.md) | fixed |
+| 2103 | [geth can outlive a parent that is killed](2103-geth-outlives-its-parent.md) | fixed |
+| 2104 | [With HTTPS, a successor that gives a chain a node never starts](2104-https-successor-never-starts.md) | fixed |
+| 2105 | [`status` is green beside an oracle that restarted members cannot hear](2105-oracle-without-a-certificate.md) | fixed |
+| 2120 | [`send --wait` did not warn that a carried leg may still land](2120-send-wait-did-not-warn-that-a-carried.md) | fixed |
+| 2121 | [A verdict's event left out what a lost block had paid](2121-a-verdicts-event-left-out-what-a-lost.md) | fixed |
+| 2122 | [A subscription to receipts took its client's rate for events](2122-a-subscription-to-receipts-took-its-clients-rate.md) | fixed |
+| 2123 | [A payout was called not made if its tag had been through JSON](2123-a-payout-was-called-not-made-if-its.md) | fixed |
+| 2124 | [A wallet that pads its gas got one promise in each slot](2124-a-wallet-that-pads-its-gas-got-one.md) | fixed |
+| 2125 | [Without an oracle, a late request stops its sender for 10 s](2125-without-an-oracle-a-late-request-stops-its.md) | partly fixed |
+| 2126 | [An estimate that waits gets its wallet's next transaction refused](2126-an-estimate-that-waits-gets-its-wallets-next.md) | open |
+| 2127 | [Small points in which the manual was untrue or silent](2127-small-points-in-which-the-manual-was-untrue.md) | fixed |
+| 2140 | [A successor owed a penalty again that it had prepaid](2140-repeated-penalty-becomes-a-debt.md) | fixed |
+| 2141 | [Eight addresses could keep others' long reports out of the record](2141-eight-addresses-keep-long-reports-out.md) | fixed |
+| 2142 | [A successor returned a removed chain's surety a second time](2142-surety-comes-back-twice.md) | partly fixed |
+| 2143 | [A successor refunded a set-off twice, out of another user's ether](2143-set-off-is-refunded-twice.md) | partly fixed |
+| 2144 | [A successor paid a penalty twice if its payout had waited for a chain that was down](2144-backdated-payout-pays-a-penalty-twice.md) | fixed |
+| 2145 | [A finished withdrawal whose payout was pruned counted twice in a successor](2145-finished-withdrawal-counts-twice.md) | partly fixed |
+| 2146 | [An advance takes the balance of a chain that was removed after its payout](2146-advance-takes-a-chain-removed-later.md) | open |
+| 2147 | [A successor returned the rest of a balance that its owner had paid out already](2147-late-balance-comes-back-twice.md) | partly fixed |
+| 2148 | [A successor called a promise honored whose deadline the old record showed as missed](2148-successor-honors-a-missed-deadline.md) | fixed |
+| 2150 | [A successor took a guarantor's returned surety](2150-successor-takes-a-returned-surety.md) | fixed |
+| 2151 | [The refund of a set-off was cut by a payout that had another source](2151-later-payout-cuts-a-refund.md) | fixed |
+| 2152 | [A successor pauses a chain that release 4's tool has resumed](2152-ended-pause-comes-back.md) | open |
+| 2153 | [A finished withdrawal counts twice in a successor if the operator has paid it on](2153-withdrawal-paid-on-counts-twice.md) | open |
+| 2154 | [A successor returns a balance that was paid out, if lost balances settled that payout](2154-late-balance-repeats-a-settled-payout.md) | open |
+| 2160 | [A clock that is set back made an old proof count as new](2160-a-clock-that-is-set-back-made-an.md) | fixed |
+| 2161 | [Slow chains got expired requests executed](2161-slow-chains-got-expired-requests-executed.md) | partly fixed |
+| 2162 | [A fast chain made a stage go back](2162-a-fast-chain-made-a-stage-go-back.md) | fixed |
+| 2163 | [The expected nonce left out promises without a leader](2163-the-expected-nonce-left-out-promises-without-a.md) | partly fixed |
+| 2164 | [An override failed during an upgrade](2164-an-override-failed-during-an-upgrade.md) | fixed |
+| 2165 | [An old machine of release 4 stops its successor](2165-an-old-machine-of-release-4-stops-its.md) | partly fixed |
+| 2166 | [The old process of a moved chain never stops](2166-the-old-process-of-a-moved-chain-never.md) | open |
+| 2167 | [A damaged leader gave up half of the gateways](2167-a-damaged-leader-gave-up-half-of-the.md) | fixed |
+| 2168 | [A chain kept restarted members down with a made-up height](2168-a-chain-kept-restarted-members-down-with-a.md) | fixed |
+| 2169 | [A dead oracle tripled the wait for "nonce too low"](2169-a-dead-oracle-tripled-the-wait-for-nonce.md) | fixed |
+| 2180 | [A resend in doubt exited as a refusal](2180-a-resend-in-doubt-exited-as-a-refusal.md) | fixed |
+| 2181 | [An expired request stayed unknown for ever](2181-an-expired-request-stayed-unknown.md) | fixed |
+| 2182 | [Small errors in the operator's manual and tools](2182-small-errors-in-the-operators-manual-and-tools.md) | fixed |
+
+<!-- end of generated -->

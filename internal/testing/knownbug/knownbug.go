@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open. Each such bug has a
-// file in journal/bugs, and an entry in the README's known issues.
+// file in journal/bugs, from which the known issues are generated.
 package knownbug
 
 import "testing"
@@ -11,7 +11,7 @@ func Expect(t testing.TB, bug int, show func() error) {
 	t.Helper()
 	err := show()
 	if err == nil {
-		t.Errorf("bug %d no longer shows: make this an ordinary test, and update journal/bugs and the known issues", bug)
+		t.Errorf("bug %d no longer shows: make this an ordinary test, and update its file in journal/bugs", bug)
 		return
 	}
 	t.Logf("expected failure, bug %d: %v", bug, err)
