@@ -197,3 +197,12 @@ func (tx *OperatorTx) SignedBy(genesis common.Hash, operator common.Address) boo
 	key, err := crypto.SigToPub(tx.Digest(genesis).Bytes(), sig)
 	return err == nil && crypto.PubkeyToAddress(*key) == operator
 }
+
+// Snapshot is an action that, like Hold, only settlement itself puts in a block. From release 6 on, that block yields a page with
+// every row of the cashbook.
+const Snapshot = "snapshot"
+
+// AsksForSnapshot reports whether a block has a Snapshot.
+func (b *Body) AsksForSnapshot() bool {
+	return slices.ContainsFunc(b.Actions, func(action []byte) bool { return string(action) == Snapshot })
+}
