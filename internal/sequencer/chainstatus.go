@@ -42,8 +42,7 @@ type chainMonitor struct {
 	nodes    map[string]*chainPeer // the links' nodes, by name
 	progress []progress            // where the book stood at each recent heartbeat, oldest first
 
-	failover failoverWatch
-	offer    protocol.ChainStatusReport // the last report, without its chains
+	offer protocol.ChainStatusReport // the last report, without its chains
 
 	firstPing      uint64 // the ID of each link's first ping
 	rounds         int    // counts the calls of ping
@@ -147,7 +146,7 @@ func (cm *chainMonitor) ping(leading bool, settlementHeight uint64, openSlot fun
 	cm.rounds++
 	for i := range cm.keeper.book.Genesis().Running {
 		c := &cm.links[i]
-		if !leading && (cm.rounds+i)%idlePingRounds != 0 && cm.isIdle(i) && !cm.failover.isUnderWay {
+		if !leading && (cm.rounds+i)%idlePingRounds != 0 && cm.isIdle(i) {
 			for _, n := range c.nodes {
 				n.skipped += heartbeatInterval
 			}
@@ -163,7 +162,6 @@ func (cm *chainMonitor) ping(leading bool, settlementHeight uint64, openSlot fun
 			Skipped:           max(cm.keeper.book.Fence, 1) - 1,
 			Behind:            cm.keeper.mayLackSignedLegs(),
 			Sequencers:        cm.sequencers(),
-			FailingOver:       cm.failover.isUnderWay,
 			SettlementHeight:  settlementHeight,
 		}
 		for _, n := range c.nodes {

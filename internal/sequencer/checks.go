@@ -59,7 +59,7 @@ func (c *Check) await() uint32 {
 }
 
 // An UncheckedSubmit is a frame whose senders are still being checked. A host may give one to Sequencer.Receive in place
-// of a checked protocol.Submit, once Sequencer.TakesUncheckedFrames has been true.
+// of a checked protocol.Submit.
 type UncheckedSubmit struct {
 	*protocol.Submit
 	Check *Check

@@ -41,10 +41,6 @@ type frameChecker struct {
 	buffers sync.Pool     // of *parsedFrame
 	hints   ethtx.HintCache
 
-	// mayOverlap is the last value of Sequencer.TakesUncheckedFrames.
-	mayOverlap atomic.Bool
-	// takesTerms and hasRelease5 are the last values of the Sequencer's methods of those names.
-	takesTerms, hasRelease5 atomic.Bool
 	// sharing is the last sharingLevel of the Sequencer.
 	sharing atomic.Int32
 	// lateAt is when a check last took longer than lateCheck, or nil.
@@ -75,10 +71,8 @@ type parsedFrame struct {
 	request      protocol.Request // the last that was read
 	txs          []ethtx.Tx
 	named        []txNames // one for each of txs
-	// needsQuickChain is set if a request has a MaxBlocksAhead of 0, which a replica of release 1 cannot read.
+	// needsQuickChain is set if a request has a MaxBlocksAhead of 0, which only a quick chain can meet.
 	needsQuickChain bool
-	needsRelease3   bool
-	needsRelease5   bool
 }
 
 // txNames are what a gateway says of a transaction.
@@ -96,16 +90,10 @@ func (c *frameChecker) receive(gateway string, messages []any) []any {
 			continue
 		}
 		f := c.parse(submit.Requests)
-		// A replica of an earlier release would decide the frame otherwise.
-		if f.needsRelease3 && !c.takesTerms.Load() || f.needsRelease5 && !c.hasRelease5.Load() {
-			c.free(f)
-			messages[i] = nil
-			continue
-		}
 		f.gateway = gateway
 		f.takeHints(submit.Hints)
 		f.checkForm(c.node.Net.Current())
-		if _, isDistrusted := c.distrusted.Load(gateway); f.err == nil && c.mayOverlap.Load() && !isDistrusted {
+		if _, isDistrusted := c.distrusted.Load(gateway); f.err == nil && !isDistrusted {
 			unchecked := &UncheckedSubmit{Submit: submit, RequestCount: f.requestCount}
 			messages[i], unchecked.Check = unchecked, c.checkLater(f, submit)
 			continue
@@ -256,7 +244,6 @@ func (c *frameChecker) Check(frames [][]byte) *Check {
 func (c *frameChecker) parse(frame []byte) *parsedFrame {
 	f := c.buffers.Get().(*parsedFrame)
 	f.arrived, f.txs, f.named, f.needsQuickChain = time.Now(), f.txs[:0], f.named[:0], false
-	f.needsRelease3, f.needsRelease5 = false, false
 	in := wire.Reader{Rest: frame}
 	for f.requestCount = 0; in.More(); f.requestCount++ {
 		if f.requestCount == protocol.MaxFrameRequests {
@@ -265,8 +252,6 @@ func (c *frameChecker) parse(frame []byte) *parsedFrame {
 		}
 		protocol.ReadRequest(&in, &f.request)
 		f.txs = append(f.txs, f.request.Txs...)
-		f.needsRelease3 = f.needsRelease3 || f.request.NeedsRelease3()
-		f.needsRelease5 = f.needsRelease5 || f.request.NeedsRelease5()
 		f.needsQuickChain = f.needsQuickChain || (len(f.request.Txs) > 0 && f.request.MaxBlocksAhead == 0)
 	}
 	for i := range f.txs {

@@ -33,6 +33,13 @@ func newTestChecker(g *genesis.Genesis) *frameChecker {
 	return newFrameChecker(&node.Node{Net: &config.Network{Genesis: g}, Logger: slog.New(slog.DiscardHandler)})
 }
 
+// newWaryChecker returns a checker that checks the frames of "gateway" before it passes them on.
+func newWaryChecker(g *genesis.Genesis) *frameChecker {
+	c := newTestChecker(g)
+	c.distrusted.Store("gateway", true)
+	return c
+}
+
 // hasPassed waits for the end of a check.
 func hasPassed(c *Check) bool {
 	for c.await() == checkAwaited {
@@ -65,13 +72,12 @@ func TestAGatewayCannotNameAFalseSender(t *testing.T) {
 	} {
 		honest := &protocol.Submit{Requests: slices.Repeat(slices.Concat(request, query), protocol.MaxFrameRequests/2)}
 		ack := &protocol.HeartbeatAck{}
-		kept := newTestChecker(g).receive("gateway", []any{honest, &protocol.Submit{Requests: frame}, ack})
+		kept := newWaryChecker(g).receive("gateway", []any{honest, &protocol.Submit{Requests: frame}, ack})
 		if !slices.Equal(kept, []any{honest, ack}) {
 			t.Errorf("of an honest frame, a frame with %s and another message, %d are kept", name, len(kept))
 		}
 
 		c := newTestChecker(g)
-		c.mayOverlap.Store(true)
 		go c.run(t.Context())
 		unchecked := c.receive("gateway", []any{honest, &protocol.Submit{Requests: frame}})
 		c.checkQueued()
@@ -94,7 +100,7 @@ func BenchmarkCheckFrame(b *testing.B) {
 	const requests = 16
 	g := genesis.Default(time.Now())
 	frame := slices.Repeat(encodedRequest(decodedTransfer(b, g.Chains[0].ChainID)), requests)
-	c := newTestChecker(g)
+	c := newWaryChecker(g)
 	b.ReportAllocs()
 	for b.Loop() {
 		if len(c.receive("gateway", []any{&protocol.Submit{Requests: frame}})) == 0 {

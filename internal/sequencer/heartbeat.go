@@ -36,7 +36,6 @@ func (s *Sequencer) heartbeat() {
 	if leading {
 		s.leadership.permits.askAgain()
 	}
-	s.chains.failover.update(s.keeper)
 	report := s.windows.withPeaks(s.offer.measure())
 	report.Anchored = s.outbox.anchoredHere
 	s.chains.sendReport(report, slow)
@@ -73,7 +72,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		NextSequence:    s.releaser.nextSequence(),
 		Applied:         protocol.Basis(s.Replica.Applied()),
 		LogEnd:          protocol.Basis(cmp.Or(s.Replica.Durable(), s.Replica.Last())),
-		TakesTerms:      s.TakesTerms(),
+		TakesTerms:      true,
 		HasRelease5:     s.HasRelease5(),
 	}
 	oldestWaiting := map[string]protocol.FrameID{}
@@ -92,10 +91,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 	}
 }
 
-// TakesTerms reports whether every replica can read the requests that protocol.Request.NeedsRelease3 describes.
-func (s *Sequencer) TakesTerms() bool { return s.keeper.book.Rules >= admission.Rules8 }
-
-// HasRelease5 is TakesTerms for protocol.Request.NeedsRelease5.
+// HasRelease5 reports whether the rules in force are those of release 5, or later ones.
 func (s *Sequencer) HasRelease5() bool { return s.keeper.book.Rules >= admission.Rules10 }
 
 // findOldestWaiting stores in oldest, for each gateway, the first unanswered frame of the gateway's last session. The

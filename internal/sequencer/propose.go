@@ -119,9 +119,7 @@ func (p *proposer) newEntry() *admission.Entry {
 	if g := p.network.Current(); g.RegistryVersion > p.keeper.book.Genesis().RegistryVersion {
 		entry.Registry = g.Registry()
 	}
-	if entry.Rules >= admission.Rules10 {
-		entry.Restarting = p.windows.restarting(p.cache.windows)
-	}
+	entry.Restarting = p.windows.restarting(p.cache.windows)
 	return entry
 }
 

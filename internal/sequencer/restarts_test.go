@@ -1,13 +1,11 @@
 package sequencer
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestALateReportEndsNoHoldForARestartingChain(t *testing.T) {
@@ -82,10 +80,7 @@ func TestTheBookLearnsOfARestartBeforeTheUpgradeIsFinished(t *testing.T) {
 	}
 	c.network.Genesis.Release, leader.leadership.proposer.settlement.status.Release = genesis.Release4, genesis.Release4
 	leader.leadership.proposer.lastRules, leader.leadership.proposer.keeper.book.Rules = 0, 0
-	knownbug.Expect(t, 1424, func() error {
-		if len(leader.leadership.proposer.newEntry().Restarting) == 0 {
-			return errors.New("the requests that wait for a restarting chain get chain_lagging (G30)")
-		}
-		return nil
-	})
+	if len(leader.leadership.proposer.newEntry().Restarting) != 1 {
+		t.Error("the requests that wait for a restarting chain get chain_lagging (G30)")
+	}
 }

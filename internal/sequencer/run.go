@@ -96,12 +96,7 @@ func (h *nodeHost) Send(to string, message any) { h.Transport.Post(to, message) 
 
 func (h *nodeHost) Gateways() []string { return h.Transport.Gateways() }
 
-func (h *nodeHost) Decided(raftlog.EntryID) {
-	h.mayOverlap.Store(h.sequencer.TakesUncheckedFrames())
-	h.sharing.Store(int32(h.sequencer.load.level))
-	h.hasRelease5.Store(h.sequencer.HasRelease5())
-	h.takesTerms.Store(h.sequencer.TakesTerms())
-}
+func (h *nodeHost) Decided(raftlog.EntryID) { h.sharing.Store(int32(h.sequencer.load.level)) }
 
 // maxQueuedLegBytes bounds the legs that wait for a chain whose socket is full.
 const maxQueuedLegBytes = maxWindowBytes / 2

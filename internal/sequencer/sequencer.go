@@ -293,9 +293,6 @@ func (s *Sequencer) Apply(at raftlog.EntryID, data []byte) {
 	}
 }
 
-// TakesUncheckedFrames reports whether the rules in force let an entry drop a false frame that is in the log.
-func (s *Sequencer) TakesUncheckedFrames() bool { return s.keeper.book.Rules >= admission.Rules7 }
-
 // awaits reports whether this replica proposed an entry, and still has the replies that wait for it.
 func (s *Sequencer) awaits(at raftlog.EntryID) bool {
 	return s.intake != nil && uint64(s.intake.epoch) == at.Term

@@ -14,8 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A voucherKey makes and checks the tags of one sequencer's protocol.Vouchers. A zero secret, which a sequencer of
-// release 1 sends, makes none.
+// A voucherKey makes and checks the tags of one sequencer's protocol.Vouchers. A zero secret makes none.
 //
 // A tag is a MAC, because a signature for each message of legs would cost a hundred times as much. No key need be shared
 // beforehand: vouchers matter only to an election for which every sequencer testifies, and each then sends its key.

@@ -174,11 +174,8 @@ func (w *windowChooser) firstOpen(chain int) promise.BlockNumber {
 }
 
 // lastPerhapsSealed returns the last of the due blocks that a chain may have sealed. It waits for a block's legs for over
-// half the grace period, but one of release 4 seals by its clock.
+// half the grace period.
 func (w *windowChooser) lastPerhapsSealed(chain int, status *protocol.ChainStatus, due promise.BlockNumber) promise.BlockNumber {
-	if w.keeper.book.Rules < admission.Rules10 {
-		return due
-	}
 	longOverdue := w.network.Current().BlockAt(chain, int64(status.ArrivalMs-status.DelayMs)-w.halfGrace().Milliseconds())
 	return min(due, max(status.Sealed, status.Final, w.settlement.status.Chains[chain].Final, longOverdue))
 }

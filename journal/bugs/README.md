@@ -725,7 +725,7 @@ The command removes the last three from a bug that is no longer open.
 | 1421 | [`admin pause` failed once more chains were paused than the genesis had](1421-pause-failed-after-add-chain.md) | fixed |
 | 1422 | [After `init --https`, `collateral deposit` and `remove-chain` failed](1422-operator-commands-fail-with-https.md) | fixed |
 | 1423 | [The rolling restart refused an EVM chain's requests](1423-restart-of-geth-refused-requests.md) | fixed |
-| 1424 | [The restart of a chain refused the requests that waited](1424-the-restart-of-a-chain-refused-the-requests.md) | partly fixed |
+| 1424 | [The restart of a chain refused the requests that waited](1424-the-restart-of-a-chain-refused-the-requests.md) | fixed |
 | 1425 | [Penalties that a surety had repaid were subtracted from it again](1425-repaid-loss-eats-a-new-surety.md) | fixed |
 | 1426 | [At `max_accounts`, an EVM chain refused every contract call](1426-account-limit-refuses-calls.md) | partly fixed |
 | 1427 | [A request that had waited over 2 s was never repriced](1427-a-request-that-had-waited-over-2-s.md) | fixed |

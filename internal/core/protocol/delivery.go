@@ -49,9 +49,6 @@ type Ping struct {
 	// Closed is a block up to which no leg will follow CommitCursor, or 0. Both come from the decided log alone, so
 	// this holds however old the Ping is, and whoever leads by now.
 	Closed promise.BlockNumber `pb:"40"`
-	// FailingOver says that the sender holds entries that a lost leader may have decided. Their legs can come only once a
-	// successor has decided them again, so a chain of release 4 holds back its seals for a while.
-	FailingOver bool `pb:"30"`
 	// SettlementHeight is the highest that the sender knows, or 0.
 	SettlementHeight uint64 `pb:"70"`
 }

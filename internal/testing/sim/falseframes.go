@@ -25,7 +25,7 @@ type checkingCore struct {
 }
 
 func (c checkingCore) Receive(now time.Time, from string, message any) {
-	if frame, isFrame := message.(*protocol.Submit); isFrame && c.TakesUncheckedFrames() {
+	if frame, isFrame := message.(*protocol.Submit); isFrame {
 		if crc32.Update(uint32(c.node.now), crc32.IEEETable, frame.Requests)%falseFrameOdds == 0 {
 			frame = falsify(*frame)
 			c.node.counts["false frame"]++
