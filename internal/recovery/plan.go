@@ -17,7 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain"
 	"github.com/keelhaul/keelhaul/internal/platform/anchor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/settlement"
 	"github.com/keelhaul/keelhaul/promise"
@@ -159,7 +159,7 @@ func (s *Survey) isUnstarted() bool {
 		return false
 	}
 	isFounded := s.Network.SettlementGroup != 0 || s.Network.Genesis.Succession != nil
-	isFresh := func(l memberLog) bool { return l.Last == raftlog.FoundingEntry() && l.Height >= s.highestSeen() }
+	isFresh := func(l memberLog) bool { return l.Last == storage.FoundingEntry() && l.Height >= s.highestSeen() }
 	return isFounded && s.membersWith(isFresh) == s.memberCount()
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
@@ -48,7 +49,7 @@ func (s *Sequencer) AdminStatus() AdminStatus {
 		Epoch:       promise.Epoch(s.Replica.Term()),
 		Leader:      s.Replica.Leader(),
 		Log:         s.log.Era,
-		Incarnation: s.Replica.Incarnation(),
+		Incarnation: s.Replica.Trust().Incarnation,
 	}
 }
 
@@ -104,7 +105,7 @@ func (s *Sequencer) handleAdminRequest(request *AdminRequest, done chan<- error)
 			done <- err
 		}
 	case request.HandOver:
-		done <- s.Replica.HandOverPatiently(request.To)
+		done <- s.Replica.HandOver(request.To, raftlog.HandOverPatience)
 	case request.Override != nil:
 		s.OrderOverride(request.Override)
 		done <- nil

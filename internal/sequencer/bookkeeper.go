@@ -8,6 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
@@ -157,7 +158,7 @@ func (k *bookkeeper) decideEntry(held *heldEntry) {
 func isRefusal(d admission.Decision) bool { return d.Refusal != refusal.None }
 
 // undecided returns how many entries of the log the book has not decided.
-func (k *bookkeeper) undecided() int { return k.Replica.Pending() + len(k.held) }
+func (k *bookkeeper) undecided() int { return k.Replica.Position().Pending + len(k.held) }
 
 // mayLackSignedLegs reports whether the book may lack legs whose receipts have been signed. Besides a replica that is
 // not current, that holds for one with inherited entries, which an earlier leader may have decided.
@@ -221,7 +222,7 @@ func (k *bookkeeper) restore(in *checkpoint.Reader) (install func(), err error) 
 		if err != nil {
 			return nil, err
 		}
-		return raftlog.ProposalOf(stored), nil
+		return storage.ProposalOf(stored), nil
 	}
 	book, err := admission.Restore(k.network.Genesis, &proposals)
 	return func() {

@@ -97,14 +97,14 @@ func TestALeaderThatWakesFromAPauseCallsNoBlockOfItsSuccessorClosed(t *testing.T
 func TestAnIdleLogClosesEachBlockOfAChainWithAStandbyBeforeItsSeal(t *testing.T) {
 	c, pings := newClusterWithStandby(t)
 	for block := promise.BlockNumber(2); block < 5; block++ {
-		before := c.leader().Replica.Last().Index
+		before := c.leader().Replica.Position().Last.Index
 		c.runUntil(c.seal(block))
 		for _, r := range c.replicas {
 			if closed := pings[r.name].Closed; closed != block {
 				t.Errorf("at the seal of block %d, %s has closed block %d", block, r.name, closed)
 			}
 		}
-		if entries := c.leader().Replica.Last().Index - before; entries > 2 {
+		if entries := c.leader().Replica.Position().Last.Index - before; entries > 2 {
 			t.Errorf("block %d took %d entries", block, entries)
 		}
 	}

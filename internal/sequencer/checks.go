@@ -96,7 +96,7 @@ func (k *bookkeeper) checkHeld() {
 }
 
 // isDroppingFrames reports whether an uncommitted entry drops frames. No later frame may be proposed meanwhile.
-func (p *proposer) isDroppingFrames() bool { return p.lastDrop > p.Replica.Applied().Index }
+func (p *proposer) isDroppingFrames() bool { return p.lastDrop > p.Replica.Position().Applied.Index }
 
 // dropFrames forgets all frames, because an entry has dropped the proposed ones, which the queued ones must not overtake.
 func (in *intake) dropFrames() {

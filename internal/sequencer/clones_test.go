@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestAProcessCountsNoMoreOnceAnotherHasItsName(t *testing.T) {
@@ -22,7 +20,7 @@ func TestAProcessCountsNoMoreOnceAnotherHasItsName(t *testing.T) {
 	*cloned, followers[1].dead = earlier, true
 	c.loses = func(e envelope) bool {
 		m, isRaft := e.message.(*protocol.Raft)
-		return isRaft && e.from == cloned.name && m.Incarnation != cloned.Replica.Incarnation()
+		return isRaft && e.from == cloned.name && m.Incarnation != cloned.Replica.Trust().Incarnation
 	}
 	if c.run(2 * time.Second); cloned.failure == nil {
 		t.Error("the earlier process has not stopped")
@@ -36,20 +34,13 @@ func TestAProcessCountsNoMoreOnceAnotherHasItsName(t *testing.T) {
 	}
 }
 
-// bootOldMachine lets a process of release 4 ask for a follower's name, and returns why that follower has stopped.
-func bootOldMachine(t *testing.T, release genesis.Release) error {
-	c := newClusterWith(t, func(g *genesis.Genesis) { g.Release = release }, "a", "b", "c")
+func TestAnOldMachineThatNamesNoHolderDoesNotStopItsSuccessor(t *testing.T) {
+	c := newCluster(t)
 	leader := c.leader()
 	moved := c.replicas[(slices.Index(c.replicas, leader)+1)%len(c.replicas)]
 	leader.Receive(c.now, moved.name, &protocol.Raft{LogID: leader.Replica.LogID, Incarnation: 11, Suspect: true})
 	leader.Flush(c.now)
-	c.run(time.Second)
-	return moved.failure
-}
-
-func TestAnOldMachineOfRelease4DoesNotStopItsSuccessor(t *testing.T) {
-	if err := bootOldMachine(t, genesis.Release5); err != nil {
-		t.Error("after the upgrade:", err)
+	if c.run(time.Second); moved.failure != nil {
+		t.Error(moved.failure)
 	}
-	knownbug.Expect(t, 2165, func() error { return bootOldMachine(t, genesis.Release4) })
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gateway/witness"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -81,7 +82,7 @@ type replica struct {
 	anchorStalls bool
 	anchored     promise.Sequence
 
-	hardState raftlog.HardState // as last written
+	hardState storage.HardState // as last written
 	log       []*pb.Entry       // as last written, from index 1 on
 }
 
@@ -106,7 +107,7 @@ func (r *replica) Reply(reply *Reply) {
 	}
 }
 
-func (r *replica) Write(w raftlog.Write) {
+func (r *replica) Write(w storage.Write) {
 	r.writes++
 	if w.HardState != nil {
 		r.hardState = *w.HardState
@@ -194,7 +195,7 @@ func (c *cluster) start(r *replica) {
 	for _, member := range c.replicas {
 		settings.Members = append(settings.Members, member.name)
 	}
-	stored := raftlog.Stored{HardState: r.hardState}
+	stored := storage.Stored{HardState: r.hardState}
 	if len(r.log) > 0 {
 		stored.First, stored.Next = 1, uint64(len(r.log))+1
 		stored.Read = func(index uint64) (*pb.Entry, error) { return r.log[index-1], nil }

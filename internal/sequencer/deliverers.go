@@ -69,7 +69,7 @@ func (d *deliverers) choose(chain int, n *nodeLink, followers []string, passed t
 	}
 	watch, current, end := d.nodes[n.name], n.stream.deliverer, d.streams.keeper.book.CommitCursor(chain)
 	watch.slack.Fade(passed)
-	patience := d.Replica.Patience() + watch.slack.Duration
+	patience := d.Replica.Timing().Patience + watch.slack.Duration
 	received := n.received(d.now)
 	isMet := received.Compare(watch.legs.Goal) >= 0
 	delay := watch.legs.Observe(passed, isMet, end)

@@ -28,11 +28,13 @@ func (v *eraView) hear(status *protocol.SettlementStatus) (hasNews bool) {
 }
 
 // needsUnanimity reports whether there is no leader, and only a unanimous election can yield one.
-func (v *eraView) needsUnanimity() bool { return v.Replica.Leader() == "" && v.Replica.TooFewTrusted() }
+func (v *eraView) needsUnanimity() bool {
+	return v.Replica.Leader() == "" && v.Replica.Trust().TooFewTrusted
+}
 
 // issuedEra returns the era in which the present incarnations of the replicas may hold a unanimous election.
 func (v *eraView) issuedEra() (era protocol.Era, isIssued bool) {
-	isForThem := v.known.Ticket != 0 && v.known.Ticket == v.Replica.Incarnations()
+	isForThem := v.known.Ticket != 0 && v.known.Ticket == v.Replica.Trust().Incarnations
 	return v.known.Last, isForThem && v.known.Last >= protocol.EraOf(v.Replica.Term())
 }
 
@@ -46,7 +48,7 @@ func (v *eraView) reached() protocol.Era { return max(v.known.Last, protocol.Era
 func (v *eraView) request() *protocol.EraRequest {
 	var ticket uint64
 	if _, isIssued := v.issuedEra(); !isIssued && v.needsUnanimity() {
-		ticket = v.Replica.Incarnations()
+		ticket = v.Replica.Trust().Incarnations
 	}
 	basis := v.keeper.refusalBasis
 	mustHold := !v.holds(basis) && !v.keeper.partlyDecided // The rest of those entries may pause or resume a chain.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
@@ -118,7 +119,7 @@ func isA[Message any](sent envelope) bool {
 func TestAReplicaGivesNoPermitForATermThatItHasLeft(t *testing.T) {
 	c := newCluster(t)
 	follower := c.follower()
-	barrier, _ := follower.Replica.Barrier()
+	barrier := follower.Replica.Trust().Barrier
 	term := follower.Replica.Term()
 	if permit := follower.permitGiver.give(&protocol.WantPermit{Term: term - 1}); permit != nil {
 		t.Errorf("got %+v", permit)
@@ -221,7 +222,7 @@ func TestALeaderThatIsDeposedFinishesTheEntriesThatItHasConfirmed(t *testing.T) 
 		c.step()
 	}
 	c.stalled = true
-	leader.Replica.AdvanceTerm(leader.Replica.Term() + 1) // This ends its term at once.
+	leader.Replica.Advise(raftlog.Advice{Term: leader.Replica.Term() + 1, LogInDoubt: true}) // This ends its term at once.
 	c.run(2 * clusterStep)
 	if want := []protocol.Cursor{{Block: open + 1, Next: 8}}; !slices.Equal(c.heldLegs, want) {
 		t.Errorf("the chain was sent %+v, want %+v", c.heldLegs, want)
@@ -263,7 +264,7 @@ func TestTheEntriesOfAStallSpanLittleOfTheBooksClock(t *testing.T) {
 		leader.Receive(c.now, "settlement", &status)
 	}
 	var spanMs uint64
-	first := leader.Replica.Applied().Index + 1
+	first := leader.Replica.Position().Applied.Index + 1
 	for at, data := range leader.Replica.Unapplied() {
 		if at.Index == first {
 			continue

@@ -63,7 +63,7 @@ func (s *Sequencer) status() (ready bool, extra map[string]any) {
 		"chains":        chains,
 		"replicas":      s.Replica.List(),
 		"earlierRules":  s.keeper.book.Rules < admission.LatestRules,
-		"unheard":       s.Replica.Unheard(),
+		"unheard":       s.Replica.Contact().Unheard,
 		"signer":        *s.key.address,
 		"registered":    s.settlement.status != nil && !s.key.isInactive(),
 		"activeSigners": activeSigners,

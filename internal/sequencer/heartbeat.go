@@ -70,8 +70,8 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		WantsCopies:     s.load.level >= sharesWork && s.Replica.Current(),
 		Held:            s.eras.known.Held.Basis,
 		NextSequence:    s.releaser.nextSequence(),
-		Applied:         protocol.Basis(s.Replica.Applied()),
-		LogEnd:          protocol.Basis(cmp.Or(s.Replica.Durable(), s.Replica.Last())),
+		Applied:         protocol.Basis(s.Replica.Position().Applied),
+		LogEnd:          protocol.Basis(cmp.Or(s.Replica.Position().Durable, s.Replica.Position().Last)),
 		TakesTerms:      true,
 		HasRelease5:     s.HasRelease5(),
 	}

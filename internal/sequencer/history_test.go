@@ -148,7 +148,7 @@ func TestALeaderDoesNotHandOverToAReplicaWhoseKeyIsNotActive(t *testing.T) {
 	follower := c.replicas[(slices.Index(c.replicas, leader)+1)%len(c.replicas)]
 	follower.SignAs(common.Address{1})
 	c.run(100 * time.Millisecond)
-	if err := leader.Replica.HandOver(follower.name); err == nil {
+	if err := leader.Replica.HandOver(follower.name, 0); err == nil {
 		t.Fatal("the leader hands over to a replica that cannot sign")
 	}
 }

@@ -179,7 +179,7 @@ func (in *intake) proposeNext() bool {
 		fullBytes = loneEntryBytes
 	}
 	var checks []*Check
-	entry.Frames, checks = in.dequeue(in.now, in.Replica.Last().Index+1, fullBytes)
+	entry.Frames, checks = in.dequeue(in.now, in.Replica.Position().Last.Index+1, fullBytes)
 	in.chargeLog(entry.Frames)
 	in.proposedAt = in.now
 	in.mayProposeCleanup = false
@@ -193,7 +193,7 @@ func (in *intake) logHasRoom() bool {
 	// ElapsedMs would also use up the time in which the promises before it answer repeats, before they are even signed.
 	placesLateAnew := in.proposer.isPlacingAnew() && !in.keeper.holdsInherited()
 	heldUp := placesLateAnew || in.proposer.isDroppingFrames() || in.decider.hasBacklog() || in.proposer.logIsStalled()
-	if heldUp || in.logPaidUntil.Sub(in.now) > logBurst || in.Replica.Backlogged() {
+	if heldUp || in.logPaidUntil.Sub(in.now) > logBurst || in.Replica.Position().Backlogged {
 		return false
 	}
 	inFlight := in.keeper.undecided()

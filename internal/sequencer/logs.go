@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
@@ -87,15 +88,15 @@ func (h *nodeHost) writeFile(name string, value any) error {
 }
 
 // openLog returns a sequencer on a log's files. It leaves the event loop's state alone.
-func (h *nodeHost) openLog(log Log) (*Sequencer, *raftlog.Files, error) {
+func (h *nodeHost) openLog(log Log) (*Sequencer, *storage.Files, error) {
 	s := New(h.Net, h.Name, log, rand.Uint64(), h, h.Logger)
 	s.SignAs(crypto.PubkeyToAddress(h.signer.Key.PublicKey))
 	s.voucherKey = deriveVoucherKey(h.signer.Key, h.Net.Genesis.Hash())
 	logBytes := h.Net.Tuning.LogMiB << 20
 	began := time.Now()
 	s.stopwatch = func() time.Duration { return time.Since(began) }
-	options := raftlog.Options{Streams: admission.Streams, LogBytes: logBytes}
-	files, stored, err := raftlog.OpenFiles(disk.OS, logDir(h.DataDir, log.Era), options)
+	options := storage.Options{Streams: admission.Streams, LogBytes: logBytes}
+	files, stored, err := storage.OpenFiles(disk.OS, logDir(h.DataDir, log.Era), options)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -126,7 +127,7 @@ func (h *nodeHost) BeginLog(log Log) {
 	}()
 }
 
-func (h *nodeHost) replaceLog(old *raftlog.Files, log Log) error {
+func (h *nodeHost) replaceLog(old *storage.Files, log Log) error {
 	if err := old.Close(); err != nil {
 		return err
 	}

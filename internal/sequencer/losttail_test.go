@@ -19,8 +19,8 @@ func TestAHeartbeatNamesAnEntryThatIsOnDiskAndNotCommitted(t *testing.T) {
 		return isRaft
 	}
 	c.propose()
-	if c.run(100 * time.Millisecond); !protocol.Basis(leader.Replica.Applied()).Before(named) {
-		t.Errorf("the heartbeat names the entry %v, and the disk ends with %v", named, leader.Replica.Last())
+	if c.run(100 * time.Millisecond); !protocol.Basis(leader.Replica.Position().Applied).Before(named) {
+		t.Errorf("the heartbeat names the entry %v, and the disk ends with %v", named, leader.Replica.Position().Last)
 	}
 }
 
@@ -28,7 +28,7 @@ func TestAHeartbeatNamesNoEntryThatAPowerCutWouldTake(t *testing.T) {
 	c := newCluster(t)
 	leader := c.leader()
 	c.stalled = true
-	written := protocol.Basis(leader.Replica.Last())
+	written := protocol.Basis(leader.Replica.Position().Last)
 	var named protocol.Basis
 	c.loses = func(e envelope) bool {
 		if m, isHeartbeat := e.message.(*protocol.Heartbeat); isHeartbeat {
@@ -37,10 +37,10 @@ func TestAHeartbeatNamesNoEntryThatAPowerCutWouldTake(t *testing.T) {
 		return false
 	}
 	c.propose()
-	if c.run(100 * time.Millisecond); !written.Before(protocol.Basis(leader.Replica.Last())) {
+	if c.run(100 * time.Millisecond); !written.Before(protocol.Basis(leader.Replica.Position().Last)) {
 		t.Fatal("no entry waits for the disks")
 	}
-	if written.Before(named) || named.Before(protocol.Basis(leader.Replica.Applied())) {
+	if written.Before(named) || named.Before(protocol.Basis(leader.Replica.Position().Applied)) {
 		t.Errorf("the heartbeats name the entry %v, and the disks end with %v at most", named, written)
 	}
 }

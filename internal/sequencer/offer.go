@@ -19,6 +19,7 @@ type offerMeter struct {
 
 	reach      gatewayReach
 	processors processors
+	measured   *raftlog.Reach // nil until the first call of measure
 }
 
 func newOfferMeter(env *environment) *offerMeter {
@@ -27,12 +28,12 @@ func newOfferMeter(env *environment) *offerMeter {
 
 // measure runs once in each heartbeat interval. It updates the replica's offer, and returns a report for the peers.
 func (o *offerMeter) measure() *protocol.ChainStatusReport {
-	o.reach.advance(o.Replica.Jitter())
+	o.reach.advance(o.Replica.Timing().Jitter)
 	gateways, roundTrip := o.reach.useful()
 	leads := o.Replica.Leader() == o.Replica.Self
 	// A request takes one round trip to its gateway for two between the sequencers.
 	delay := roundTrip/2 + o.processors.delay(leads)
-	o.Replica.SetReach(raftlog.Reach{Gateways: len(gateways), Delay: delay, IsDamaged: disk.FoundDamage()})
+	o.measured = &raftlog.Reach{Gateways: len(gateways), Delay: delay, IsDamaged: disk.FoundDamage()}
 	return &protocol.ChainStatusReport{UsedMillicores: uint64(1000 * o.processors.used)}
 }
 

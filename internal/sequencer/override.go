@@ -59,7 +59,7 @@ func (s *Sequencer) leaveLog() {
 	s.host.BeginLog(Log{
 		Era:       override.Era,
 		Voters:    override.Voters,
-		IsFounder: slices.Contains(override.Founders, s.Replica.Incarnation()),
+		IsFounder: slices.Contains(override.Founders, s.Replica.Trust().Incarnation),
 		Inherited: inherited,
 	})
 }

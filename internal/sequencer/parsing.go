@@ -27,7 +27,7 @@ type parsingEntry struct {
 
 // start begins to parse the entries that the log has gained.
 func (q *parseQueue) start(log *raftlog.Replica, book *admission.Book) {
-	if q.last == log.Last() {
+	if q.last == log.Position().Last {
 		return
 	}
 	for at, data := range log.Unapplied() {
@@ -41,7 +41,7 @@ func (q *parseQueue) start(log *raftlog.Replica, book *admission.Book) {
 			q.entries = append(q.entries, parsingEntry{at, book.ParseAhead(data)})
 		}
 	}
-	q.last = log.Last()
+	q.last = log.Position().Last
 }
 
 // take returns the parsing of a committed entry, or nil. It forgets the entries that another leader's have replaced.

@@ -49,7 +49,7 @@ type outbox struct {
 
 // add takes the reply of a frame that the book has just decided.
 func (o *outbox) add(reply *Reply, decisions *admission.Decisions) {
-	reply.Decisions, reply.basis, reply.next = decisions, protocol.Basis(o.Replica.Applied()), o.keeper.book.NextSequence
+	reply.Decisions, reply.basis, reply.next = decisions, protocol.Basis(o.Replica.Position().Applied), o.keeper.book.NextSequence
 	reply.isRevised = o.keeper.partlyDecided || reply.endsWaits()
 	if basis := o.keeper.refusalBasis; !o.eras.holds(basis) {
 		reply.unheld = basis

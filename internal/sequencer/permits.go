@@ -38,11 +38,11 @@ type permitGiver struct {
 // give returns this replica's answer to a leader, or nil if the replica may give none. A suspect replica may have
 // forgotten that it left the leader's term.
 func (g *permitGiver) give(m *protocol.WantPermit) *protocol.Permit {
-	barrier, trusted := g.Replica.Barrier()
-	if !trusted || m.Term != g.Replica.Term() {
+	trust := g.Replica.Trust()
+	if !trust.IsTrusted || m.Term != g.Replica.Term() {
 		return nil
 	}
-	permit := &protocol.Permit{Term: m.Term, Index: m.Index, Earlier: max(g.permitted, barrier), Incarnation: g.Replica.Incarnation()}
+	permit := &protocol.Permit{Term: m.Term, Index: m.Index, Earlier: max(g.permitted, trust.Barrier), Incarnation: trust.Incarnation}
 	g.permitted = max(g.permitted, m.Index)
 	return permit
 }
@@ -99,13 +99,13 @@ func (p *permits) cover(index uint64) bool {
 // then have committed only entries before that list's.
 func (p *permits) permittedEarlier() (index uint64, known bool) {
 	var answers []uint64
-	for _, voter := range p.Replica.Voters() {
+	for _, voter := range p.Replica.List().Voters {
 		if answer, hasAnswered := p.earlier[voter]; hasAnswered {
 			answers = append(answers, answer)
 		}
 	}
 	slices.Sort(answers)
-	majority := p.Replica.Majority()
+	majority := p.Replica.List().Majority()
 	if len(answers) < majority {
 		return 0, false
 	}

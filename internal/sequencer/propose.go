@@ -150,7 +150,7 @@ func (p *proposer) restartClock() { p.accountedUntil = p.now }
 func (p *proposer) proposeEntry(entry *admission.Entry, checks ...*Check) {
 	entry.Rules = p.rules()
 	p.entryBuffer = entry.Append(p.entryBuffer[:0])
-	at := raftlog.EntryID{Index: p.Replica.Last().Index + 1, Term: p.Replica.Term()}
+	at := raftlog.EntryID{Index: p.Replica.Position().Last.Index + 1, Term: p.Replica.Term()}
 	p.host.Proposing(at, p.entryBuffer, checks)
 	p.sharer.assignChecks(at.Index, checks)
 	if accepted := p.Replica.Propose(p.entryBuffer); !accepted {
@@ -158,7 +158,7 @@ func (p *proposer) proposeEntry(entry *admission.Entry, checks ...*Check) {
 	}
 	p.uncommitted = append(p.uncommitted, proposal{p.now, p.commitMargin, entry.PlacesAnew, p.cache.windows, checks})
 	p.windows.noteProposed(entry.Windows)
-	p.lastProposed, p.pause.hasProposed = p.Replica.Last().Index, true
+	p.lastProposed, p.pause.hasProposed = p.Replica.Position().Last.Index, true
 	if entry.DropsFrames {
 		p.lastDrop = p.lastProposed
 	}
@@ -222,13 +222,13 @@ func (p *proposer) adjustCommitMargin(source proposal, late bool) {
 // allowForLinks raises the commit margin at once to what slow links need, and slow disks for the write in progress and
 // the entry's own. To learn that from late entries would take several more commits.
 func (p *proposer) allowForLinks() {
-	forDisks := max(2*p.Replica.WriteTime()-commitAllowance, 0)
+	forDisks := max(2*p.Replica.Timing().WriteTime-commitAllowance, 0)
 	p.commitMargin = max(p.commitMargin, min(p.marginForLinks()+forDisks, maxCommitMargin))
 }
 
 // marginForLinks returns the commit margin that leaves a round trip for the commit, one for the permit, and one to spare.
 func (p *proposer) marginForLinks() time.Duration {
-	return min(max(3*p.Replica.RoundTrip()-commitAllowance, 0), maxCommitMargin)
+	return min(max(3*p.Replica.Timing().RoundTrip-commitAllowance, 0), maxCommitMargin)
 }
 
 // shortestPause is the time between two flushes beyond which the event loop counts as having paused. It is far

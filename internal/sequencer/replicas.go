@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
@@ -9,12 +8,7 @@ import (
 
 // followReplicas lets the operator add and remove sequencers, and makes this one ask new members of settlement.
 func (h *nodeHost) followReplicas() {
-	raftlog.OfferList(h.Node, func() (_ *raftlog.Replica, release genesis.Release) {
-		if status := h.sequencer.settlement.status; status != nil {
-			release = status.Release
-		}
-		return h.sequencer.Replica, release
-	})
+	raftlog.OfferList(h.Node, func() *raftlog.Replica { return h.sequencer.Replica })
 	h.FollowTopology(func(t *config.Topology) {
 		view := h.sequencer.settlement
 		view.members = t.NamesAfter(config.Settlement, view.members)

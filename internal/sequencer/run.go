@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/platform/waiver"
 	"github.com/keelhaul/keelhaul/internal/sequencer/framecopies"
 )
@@ -22,7 +23,7 @@ type nodeHost struct {
 	*frameChecker
 	// sequencer and files are those of the latest log. An override replaces them, on the event loop.
 	sequencer *Sequencer
-	files     *raftlog.Files
+	files     *storage.Files
 	anchor    *anchorWriter
 	signer    Signer
 	unsigned  chan *Reply

@@ -257,14 +257,11 @@ func (s *Sequencer) Tick(now time.Time) {
 	if s.isOverridden() {
 		return
 	}
-	if s.HasRelease5() {
-		s.Replica.RequireNames()
-	}
 	s.peers = s.Replica.Peers()
-	s.Replica.AdvanceTerm(s.log.Era.FirstTerm()) // An empty log begins with the terms of its era.
 	s.settlement.askIfDue()
-	s.witnesses.consult()
-	s.Replica.SetUnfitToLead(s.key.isInactive() || s.settlement.isStale())
+	advice := s.witnesses.consult()
+	advice.UnfitToLead, advice.Reach = s.key.isInactive() || s.settlement.isStale(), s.offer.measured
+	s.Replica.Advise(advice)
 	s.Replica.Tick(now)
 	if caughtUp := s.updateCaughtUp(); !caughtUp {
 		return

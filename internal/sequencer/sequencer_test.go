@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
@@ -57,7 +58,7 @@ func (*recordingHost) Proposing(raftlog.EntryID, []byte, []*Check) {}
 func (*recordingHost) SendLegs(string, *protocol.Legs)             {}
 func (*recordingHost) Decided(raftlog.EntryID)                     {}
 func (*recordingHost) Wake()                                       {}
-func (h *recordingHost) Write(raftlog.Write)                       { h.writes++ }
+func (h *recordingHost) Write(storage.Write)                       { h.writes++ }
 
 // newRig returns a rig whose sequencer serves, with the default genesis and tuning and an empty escrow. The network has
 // the sequencers "leader" and "follower" and the gateways "a" and "b", but "leader" is the only member of the Raft
@@ -84,7 +85,7 @@ func newRig(t *testing.T) *rig {
 		Log:             quiet,
 	}
 	var err error
-	if r.Replica, err = raftlog.New(r.now, c, raftlog.Stored{}, r.host, r.Sequencer); err != nil {
+	if r.Replica, err = raftlog.New(r.now, c, storage.Stored{}, r.host, r.Sequencer); err != nil {
 		t.Fatal(err)
 	}
 	r.run(heartbeatInterval)
@@ -95,7 +96,7 @@ func newRig(t *testing.T) *rig {
 	r.Receive(r.now, "settlement", &protocol.SettlementStatus{
 		AskedMs: uint64(r.now.UnixMilli()),
 		Escrow:  new(uint256.Int),
-		Eras:    protocol.Eras{Last: 1, Ticket: r.Replica.Incarnations()},
+		Eras:    protocol.Eras{Last: 1, Ticket: r.Replica.Trust().Incarnations},
 		Chains:  make([]protocol.ChainFinality, len(r.chains.links)),
 	})
 	r.run(2 * silentChainWait)
@@ -390,7 +391,7 @@ func TestTheLogTakesRequestsNoFasterThanBlocksCould(t *testing.T) {
 			frames++
 		}
 		r.run(heartbeatInterval)
-		for r.Replica.Pending() > 0 {
+		for r.Replica.Position().Pending > 0 {
 			r.flush()
 		}
 	}

@@ -78,7 +78,7 @@ func (c *sharedChecks) handleChecked(m *protocol.Checked) {
 // takeBackOverdue has the leader run the checks whose followers are late, or no longer fit for work.
 func (c *sharedChecks) takeBackOverdue(followers []string, passed time.Duration) {
 	c.slack.Fade(passed)
-	patience := c.Replica.Patience() + c.slack.Duration
+	patience := c.Replica.Timing().Patience + c.slack.Duration
 	c.awaited = slices.DeleteFunc(c.awaited, func(shared sharedCheck) bool {
 		if shared.waited <= patience && slices.Contains(followers, shared.follower) && !c.isResting(shared.follower) {
 			return false

@@ -32,7 +32,7 @@ type workSharer struct {
 // tick gives out the work anew. passed is the time that the replica has run since the last call.
 func (w *workSharer) tick(passed time.Duration) {
 	if w.followers = nil; w.load.level >= sharesWork {
-		w.followers = w.Replica.PromptFollowers()
+		w.followers = w.Replica.Contact().Prompt
 	}
 	w.deliverers.update(w.followers, w.load.level, passed)
 	w.checks.takeBackOverdue(w.followers, passed)
@@ -91,7 +91,7 @@ func (a *assistant) decideConfirmed() {
 func (s *Sequencer) shareWork() {
 	var roundTrip time.Duration
 	if s.leadership != nil {
-		roundTrip = s.Replica.RoundTrip()
+		roundTrip = s.Replica.Timing().RoundTrip
 	}
 	s.load.watchLinks(roundTrip)
 	passed := s.load.tick()

@@ -150,7 +150,7 @@ func TestAFollowerThatFailsAtItsShareDelaysReceiptsOnlyBriefly(t *testing.T) {
 						t.Errorf("the leader has sent %d bytes of legs, although a follower could", sent)
 					}
 					for _, r := range c.replicas {
-						if behind := leader.Replica.Last().Index - r.Replica.Last().Index; !r.dead && !r.slow && behind > 10 {
+						if behind := leader.Replica.Position().Last.Index - r.Replica.Position().Last.Index; !r.dead && !r.slow && behind > 10 {
 							t.Errorf("%s lacks %d entries", r.name, behind)
 						}
 					}

@@ -132,7 +132,7 @@ func (w *windowChooser) chooseWindow(chain int, commitMargin time.Duration) (adm
 // cutoff returns how long before their seals blocks close. Legs that are decided at the last moment must outlast a
 // failover, whose time grows with the jitter and the round trips that the replicas measure.
 func (w *windowChooser) cutoff() time.Duration {
-	return max(w.network.Tuning.Cutoff, min(commitAllowance+w.Replica.FailoverTime()+lostBlockMargin, maxFailoverCutoff))
+	return max(w.network.Tuning.Cutoff, min(commitAllowance+w.Replica.Timing().FailoverTime+lostBlockMargin, maxFailoverCutoff))
 }
 
 // closedUntilMs returns the time, on a chain's clock, up to which the seals of its blocks are too near for new legs.

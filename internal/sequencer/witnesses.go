@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -74,8 +75,9 @@ type witnesses struct {
 
 // consult asks the witnesses while only a unanimous election can succeed, and keeps this replica from winning such an
 // election unless its log holds all that the witnesses know, and its term is of the era that was issued for it.
-func (w *witnesses) consult() {
-	if voter := w.Replica.MissingVoter(); voter != "" {
+func (w *witnesses) consult() (advice raftlog.Advice) {
+	advice = raftlog.Advice{Term: w.log.Era.FirstTerm(), LogInDoubt: true} // An empty log begins with the terms of its era.
+	if voter := w.Replica.Trust().MissingVoter; voter != "" {
 		w.warn(missingVoterWarning, "voter", voter)
 		w.noteProblem(missingVoterWarning)
 	}
@@ -84,8 +86,7 @@ func (w *witnesses) consult() {
 		w.answeredAt = nil
 		clear(w.anchorHeardAt)
 		w.reported, w.passedOn, w.waived = nil, nil, nil
-		w.Replica.SetLogInDoubt(true)
-		return
+		return advice
 	}
 	if w.askingSince.IsZero() {
 		w.askingSince, w.reported = w.now, map[chainWitness]protocol.HighestSequence{}
@@ -104,17 +105,18 @@ func (w *witnesses) consult() {
 			w.host.Send(peer, &protocol.WantHighestSequence{})
 		}
 		for _, gateway := range w.host.Gateways() {
-			w.host.Send(gateway, &protocol.WantPassedOn{Ticket: w.Replica.Incarnations(), LogEnd: w.logEnd()})
+			w.host.Send(gateway, &protocol.WantPassedOn{Ticket: w.Replica.Trust().Incarnations, LogEnd: w.logEnd()})
 		}
 	}
 	w.weighAnchor(&w.anchor)
 	// Only the replica with the best log checks it, because the others may well lack promises.
-	isCleared := w.Replica.DelayedByDoubt() && w.haveAllAnswered() && w.logReachesBasis()
+	isCleared := w.Replica.Trust().DelayedByDoubt && w.haveAllAnswered() && w.logReachesBasis()
 	if era, _ := w.eras.issuedEra(); isCleared && w.Replica.Term() < era.FirstTerm() {
-		w.Replica.AdvanceTerm(era.FirstTerm())
+		advice.Term = max(advice.Term, era.FirstTerm())
 		isCleared = false // The votes were for a term of an earlier era.
 	}
-	w.Replica.SetLogInDoubt(!isCleared)
+	advice.LogInDoubt = !isCleared
+	return advice
 }
 
 // waive lets the election that is under way do without a node of a chain.
@@ -135,7 +137,7 @@ func (w *witnesses) holdsAllSigned() bool {
 	gateways := slices.Concat(w.chains.topology.Names(config.Gateway), w.host.Gateways())
 	return len(gateways) > 0 && !slices.ContainsFunc(gateways, func(gateway string) bool {
 		m := w.passedOn[gateway]
-		if m == nil || m.Ticket != w.Replica.Incarnations() || w.logEnd().Before(m.Basis) {
+		if m == nil || m.Ticket != w.Replica.Trust().Incarnations || w.logEnd().Before(m.Basis) {
 			return true
 		}
 		list := w.Replica.List()
@@ -300,7 +302,7 @@ func (w *witnesses) isClosedSinceBook(chain int) bool {
 
 // logEnd returns the latest basis that the log has. A basis from before the log began is that of an earlier log.
 func (w *witnesses) logEnd() protocol.Basis {
-	return protocol.Basis(w.Replica.Last()).Max(protocol.Basis{Term: w.log.Era.FirstTerm()})
+	return protocol.Basis(w.Replica.Position().Last).Max(protocol.Basis{Term: w.log.Era.FirstTerm()})
 }
 
 // known returns the latest basis that is proven.
@@ -320,7 +322,7 @@ func (w *witnesses) logReachesBasis() bool {
 // a warning if so. To serve would give that number away again. It is the last guard, for a witness whose own disk was
 // put back after the election. The replicas share the highest report, as raftlog's watermark.
 func (w *witnesses) lacksPromises() bool {
-	known, next := promise.Sequence(w.Replica.Watermark()), w.keeper.book.NextSequence
+	known, next := promise.Sequence(w.Replica.Trust().Watermark), w.keeper.book.NextSequence
 	if known < next || w.keeper.overridePending() {
 		return false
 	}

@@ -107,7 +107,7 @@ func TestBadChainsKeepRestartedSequencersDownOnlyWithoutTheGatewaysOrAWaiver(t *
 func TestALyingChainKeepsNoSequencerDownAfterAPowerCut(t *testing.T) {
 	knownbug.Expect(t, 1588, func() error {
 		c := newCluster(t)
-		end := protocol.Basis(c.leader().Replica.Last())
+		end := protocol.Basis(c.leader().Replica.Position().Last)
 		for _, r := range c.replicas {
 			c.start(r)
 		}

@@ -72,7 +72,8 @@ type electorate struct {
 	net       protocol.Sender
 	logger    *slog.Logger
 
-	lastAtStart uint64 // the record's last block when the member started
+	advice      raftlog.Advice // what the log was last told
+	lastAtStart uint64         // the record's last block when the member started
 	reportedAt  time.Time
 
 	blockedBy error     // why no leader can be elected, or nil
@@ -99,9 +100,15 @@ func newElectorate(
 	e := &electorate{name: name, own: own, witnesses: witnesses, log: log, store: store, net: net, logger: log.Log}
 	e.followList()
 	_, e.lastAtStart = store.Blocks().Range()
-	log.SetLogInDoubt(true)
-	log.SetStateInDoubt(true)
+	e.advice.StateInDoubt = true
+	e.doubtLog(true)
 	return e
+}
+
+// doubtLog says whether this member must lose a unanimous election.
+func (e *electorate) doubtLog(isInDoubt bool) {
+	e.advice.LogInDoubt = isInDoubt
+	e.log.Advise(e.advice)
 }
 
 // followList keeps a peerDisk for each of the log's peers.
@@ -111,7 +118,7 @@ func (e *electorate) followList() {
 	for _, name := range names {
 		if !slices.ContainsFunc(e.peers, func(p *peerDisk) bool { return p.name == name }) {
 			e.peers = append(e.peers, &peerDisk{name: name})
-			e.log.SetLogInDoubt(true)
+			e.doubtLog(true)
 		}
 	}
 }
@@ -133,7 +140,7 @@ func (e *electorate) receive(from string, message any) {
 				e.witnesses.forget()
 			}
 			*p = peerDisk{name: from, incarnation: message.Incarnation}
-			e.log.SetLogInDoubt(true)
+			e.doubtLog(true)
 		}
 	case *protocol.DiskReport:
 		if message.Incarnation == p.incarnation {
@@ -160,7 +167,7 @@ func (e *electorate) flush(now time.Time) {
 	e.followList()
 	own := e.own.report(e.log)
 	e.witnesses.weighChains(own.Reach)
-	if e.log.Leader() != "" && !e.log.TooFewTrusted() {
+	if e.log.Leader() != "" && !e.log.Trust().TooFewTrusted {
 		e.witnesses.noteElected()
 	}
 	own.Witnessed, own.Cleared = e.witnesses.furthest, e.witnesses.notAwaited(own.Reach)
@@ -189,14 +196,14 @@ func (e *electorate) flush(now time.Time) {
 	if hasAll {
 		err = e.check(reports, own.Reach)
 	}
-	e.log.SetLogInDoubt(err != nil)
+	e.doubtLog(err != nil)
 	e.steerLeadership()
 	e.noteProblem(now, reports, hasAll && !isFounded)
 }
 
 // check returns why a member whose log reaches the given block may not win a unanimous election, or nil.
 func (e *electorate) check(reports map[string]*protocol.DiskReport, reach uint64) error {
-	byDisks, byWitnesses := checkElection(reports, e.log.Voters(), reach), e.witnesses.check(reports, reach)
+	byDisks, byWitnesses := checkElection(reports, e.log.List().Voters, reach), e.witnesses.check(reports, reach)
 	if reach == 0 { // Only the witnesses can tell whether empty disks are a loss, or a new network.
 		return cmp.Or(byWitnesses, byDisks)
 	}
@@ -235,24 +242,24 @@ func (e *electorate) steerLeadership() {
 	isLeaders := leader == e.name || slices.ContainsFunc(e.peers, func(p *peerDisk) bool {
 		return p.name == leader && p.agreedAt >= e.lastAtStart
 	})
-	e.log.SetStateInDoubt(!isWhole || !isLeaders)
-	e.log.SetUnfitToLead(!isWhole)
+	e.advice.StateInDoubt, e.advice.UnfitToLead = !isWhole || !isLeaders, !isWhole
+	e.log.Advise(e.advice)
 }
 
 // noteProblem tells the operator if not even the member whose log reaches furthest could be elected.
 func (e *electorate) noteProblem(now time.Time, reports map[string]*protocol.DiskReport, isDecidable bool) {
 	wasBlocked := e.blockedBy != nil
 	e.blockedBy = nil
-	if isDecidable && e.log.Leader() == "" && e.log.TooFewTrusted() {
+	if isDecidable && e.log.Leader() == "" && e.log.Trust().TooFewTrusted {
 		reach := reports[e.name].Reach
 		for _, report := range reports {
-			if !e.log.DelayedByDoubt() { // Otherwise this member is known to have the best log.
+			if !e.log.Trust().DelayedByDoubt { // Otherwise this member is known to have the best log.
 				reach = max(reach, report.Reach)
 			}
 		}
 		e.blockedBy = e.check(reports, reach)
 	}
-	if voter := e.log.MissingVoter(); voter != "" {
+	if voter := e.log.Trust().MissingVoter; voter != "" {
 		e.blockedBy = fmt.Errorf("the best log has the voter %s, which network.toml lacks; if it was removed, disks were "+
 			"rolled back or have lost data; %s", voter, recoverAdvice)
 	}

@@ -47,7 +47,7 @@ func (m *Member) logEnd(id uint64) *protocol.LogEnd {
 	if !m.log.CaughtUp() {
 		return nil
 	}
-	return &protocol.LogEnd{ID: id, Index: m.log.Last().Index, Incarnation: m.log.Incarnation()}
+	return &protocol.LogEnd{ID: id, Index: m.log.Position().Last.Index, Incarnation: m.log.Trust().Incarnation}
 }
 
 // takeLogEnd notes another member's answer.
@@ -63,7 +63,7 @@ func (m *Member) takeLogEnd(from string, end *protocol.LogEnd) {
 // finishSearches ends the searches that have succeeded or run out of time.
 func (m *Member) finishSearches(now time.Time) {
 	m.searches = slices.DeleteFunc(m.searches, func(s *endSearch) bool {
-		list, applied := m.log.List(), m.log.Applied().Index
+		list, applied := m.log.List(), m.log.Position().Applied.Index
 		isReached := func(member string) bool {
 			index, hasAnswered := s.ends[member]
 			return hasAnswered && index <= applied

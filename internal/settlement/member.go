@@ -39,12 +39,9 @@ type Log interface {
 	Leading() bool
 	Leader() string
 	CaughtUp() bool
-	Incarnation() uint64
+	Trust() raftlog.Trust
 	IsReplaced(name string, incarnation uint64) bool
-	RequireNames()
-	Last() raftlog.EntryID
-	Applied() raftlog.EntryID
-	Pending() int
+	Position() raftlog.Position
 	List() *protocol.ReplicaList
 	Propose(data []byte) bool
 }
@@ -152,12 +149,7 @@ func (m *Member) gather(now time.Time, from string, message any) {
 }
 
 // Tick advances the log's timers.
-func (m *Member) Tick(now time.Time) {
-	if m.hasRelease5() {
-		m.log.RequireNames()
-	}
-	m.log.Tick(now)
-}
+func (m *Member) Tick(now time.Time) { m.log.Tick(now) }
 
 func (m *Member) hasRelease5() bool {
 	return m.machine.writer.SettlementStatus().Release >= genesis.Release5
@@ -192,7 +184,7 @@ func (m *Member) Flush(now time.Time) {
 		return
 	}
 	m.writerWasIdle = m.writerWasIdle || applied >= height
-	if m.log.Pending() == 0 && now.Sub(m.proposedAt) >= proposeInterval && applied <= height {
+	if m.log.Position().Pending == 0 && now.Sub(m.proposedAt) >= proposeInterval && applied <= height {
 		m.propose(now, applied)
 	}
 	m.poll(now)
@@ -201,7 +193,7 @@ func (m *Member) Flush(now time.Time) {
 // poll asks a sequencer for statements, if that is due. While an entry with a few statements is pending, it waits. Behind
 // one with many it asks ahead, so that the next answer travels during the commit.
 func (m *Member) poll(now time.Time) {
-	from, isAhead := m.machine.next(), m.log.Pending() > 0 && m.proposedStatements
+	from, isAhead := m.machine.next(), m.log.Position().Pending > 0 && m.proposedStatements
 	if isAhead {
 		from = m.ahead
 	}

@@ -50,22 +50,22 @@ type rigLog struct{ *rig }
 
 func (rigLog) Receive(time.Time, string, any) {}
 func (rigLog) Tick(time.Time)                 {}
-func (rigLog) Incarnation() uint64            { return 1 }
-func (rigLog) RequireNames()                  {}
+func (rigLog) Trust() raftlog.Trust           { return raftlog.Trust{Incarnation: 1} }
 func (rigLog) IsReplaced(string, uint64) bool { return false }
 func (rigLog) CaughtUp() bool                 { return true }
 func (rigLog) Leader() string                 { return "settlement-3" }
 func (l rigLog) Leading() bool                { return l.leading }
-func (l rigLog) Pending() int                 { return len(l.pending) }
 
 func (rigLog) List() *protocol.ReplicaList {
 	return &protocol.ReplicaList{Voters: []string{"settlement-1", "settlement-2", "settlement-3"}}
 }
 
-func (l rigLog) Applied() raftlog.EntryID { return raftlog.EntryID{Index: uint64(len(l.entries))} }
-
-func (l rigLog) Last() raftlog.EntryID {
-	return raftlog.EntryID{Index: uint64(len(l.entries) + len(l.pending))}
+func (l rigLog) Position() raftlog.Position {
+	return raftlog.Position{
+		Applied: raftlog.EntryID{Index: uint64(len(l.entries))},
+		Last:    raftlog.EntryID{Index: uint64(len(l.entries) + len(l.pending))},
+		Pending: len(l.pending),
+	}
 }
 
 func (l rigLog) Propose(data []byte) bool {

@@ -7,19 +7,20 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
 
 // An idleHost sends and writes nothing.
 type idleHost struct{ raftlog.Host }
 
 func (idleHost) Send(string, any)    {}
-func (idleHost) Write(raftlog.Write) {}
+func (idleHost) Write(storage.Write) {}
 func (idleHost) Wake()               {}
 
 func TestAMovedMembersOldProcessHasNoPartInAnElection(t *testing.T) {
 	const old, successor = 11, 13
 	c := raftlog.Config{Members: []string{"a", "moved", "c"}, Self: "a", ElectionTimeout: time.Second, Log: slog.New(slog.DiscardHandler)}
-	log, err := raftlog.New(time.Now(), c, raftlog.Stored{First: 1, Next: 1}, idleHost{}, nil)
+	log, err := raftlog.New(time.Now(), c, storage.Stored{First: 1, Next: 1}, idleHost{}, nil)
 	must(t, err)
 	e := &electorate{name: c.Self, log: log, witnesses: besideASilentOracle()}
 	receive := func(message any) {

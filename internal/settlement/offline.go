@@ -8,6 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/promise"
@@ -76,7 +77,7 @@ func (pendingBlocks) SettlementStatus() *protocol.SettlementStatus { return nil 
 func ReadLog(fsys disk.FS, g *genesis.Genesis, dir string) (*StoppedLog, error) {
 	l := &StoppedLog{blocks: pendingBlocks{}}
 	l.machine = NewMachine(g, l.blocks)
-	end, err := raftlog.ReplayFiles(fsys, dir, l.machine)
+	end, err := storage.ReplayFiles(fsys, dir, l.machine)
 	if err != nil {
 		return nil, err
 	}
@@ -179,12 +180,12 @@ func (f *Founding) Write(fsys disk.FS, dir string) error {
 		order := &protocol.OverrideOrder{Replaces: era, Voters: f.Voters}
 		m.Eras, _ = m.erasAfter(&protocol.EraRequest{Reached: era, Override: order})
 	}
-	m.last = raftlog.FoundingEntry()
+	m.last = storage.FoundingEntry()
 	m.noteBlockEnd()
 	_, save := m.Checkpoint()
 	data, _, err := save(nil)
 	if err != nil {
 		return err
 	}
-	return raftlog.FoundFiles(fsys, dir, data)
+	return storage.FoundFiles(fsys, dir, data)
 }

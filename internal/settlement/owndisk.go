@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/anchor"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 )
 
@@ -24,11 +25,11 @@ import (
 const IncompleteFile = "log-incomplete"
 
 // openLog opens a member's Raft log, and reports whether it may lack entries that the member has acknowledged.
-func openLog(dir string, options raftlog.Options) (files *raftlog.Files, stored raftlog.Stored, isIncomplete bool, err error) {
+func openLog(dir string, options storage.Options) (files *storage.Files, stored storage.Stored, isIncomplete bool, err error) {
 	options.OnLoss = func() error {
 		return disk.WriteFile(filepath.Join(dir, IncompleteFile), func(io.Writer) error { return nil })
 	}
-	if files, stored, err = raftlog.OpenFiles(disk.OS, dir, options); err != nil {
+	if files, stored, err = storage.OpenFiles(disk.OS, dir, options); err != nil {
 		return nil, stored, false, err
 	}
 	marks, err := disk.List(dir, IncompleteFile)
@@ -104,7 +105,7 @@ func (d *ownDisk) report(log *raftlog.Replica) *protocol.DiskReport {
 	head := d.writer.store.Head()
 	_, last := d.writer.store.Blocks().Range()
 	r := &protocol.DiskReport{
-		Incarnation: log.Incarnation(),
+		Incarnation: log.Trust().Incarnation,
 		Height:      head.Height,
 		Hash:        head.Hash,
 		Highest:     max(last, d.anchor.AtStart.Height),
@@ -113,7 +114,7 @@ func (d *ownDisk) report(log *raftlog.Replica) *protocol.DiskReport {
 	// A member may publish a block before its own log is durable. But all members whose log then ends too early lack one
 	// and the same committed entry, so a power cut leaves only a minority of them.
 	r.IsIntact = d.canVouch() && d.hasWholeRecord() && r.Reach >= r.Highest
-	r.IsEmpty = log.Last().Index == 0 && r.Highest == 0 && !d.isAnchorLost.Load()
+	r.IsEmpty = log.Position().Last.Index == 0 && r.Highest == 0 && !d.isAnchorLost.Load()
 	return r
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/anchor"
@@ -19,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/record/query"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
@@ -49,7 +49,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	anchorFile.Stamp = anchor.StampOf(n.Net, n.Name)
 	logBytes := n.Net.Tuning.LogMiB << 20 / logRatio
-	options := raftlog.Options{LogBytes: logBytes, MaxSyncDelay: maxSyncDelay}
+	options := storage.Options{LogBytes: logBytes, MaxSyncDelay: maxSyncDelay}
 	files, stored, isLogIncomplete, err := openLog(n.DataDir, options)
 	if err != nil {
 		return err
@@ -92,7 +92,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		member.sequencers = t.NamesAfter(config.Sequencer, member.sequencers)
 		witnesses.topology = t
 	})
-	raftlog.OfferList(n, func() (*raftlog.Replica, genesis.Release) { return log, writer.SettlementStatus().Release })
+	raftlog.OfferList(n, func() *raftlog.Replica { return log })
 	queries := query.ForMember(n.Net.Genesis, store)
 
 	queries.ProveWith(func(ctx context.Context) (uint64, error) { return findEnd(ctx, n, member) })
@@ -110,7 +110,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		status := queries.Status()
 		held, hasCopies := inventory()
 		status["copies"] = held
-		status["leader"], status["unheard"], status["replicas"] = log.Leading(), log.Unheard(), log.List()
+		status["leader"], status["unheard"], status["replicas"] = log.Leading(), log.Contact().Unheard, log.List()
 		if status["problem"] == nil && disk.IsNearlyFull(n.DataDir) {
 			status["problem"] = "its disk is nearly full, and no promises are made while that holds for most members; " +
 				"make room, or lower tuning.retain_mib"

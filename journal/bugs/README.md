@@ -992,7 +992,7 @@ The command removes the last three from a bug that is no longer open.
 | 2162 | [A fast chain made a stage go back](2162-a-fast-chain-made-a-stage-go-back.md) | fixed |
 | 2163 | [The expected nonce left out promises without a leader](2163-the-expected-nonce-left-out-promises-without-a.md) | partly fixed |
 | 2164 | [An override failed during an upgrade](2164-an-override-failed-during-an-upgrade.md) | fixed |
-| 2165 | [An old machine of release 4 stops its successor](2165-an-old-machine-of-release-4-stops-its.md) | partly fixed |
+| 2165 | [An old machine of release 4 stops its successor](2165-an-old-machine-of-release-4-stops-its.md) | fixed |
 | 2166 | [The old process of a moved chain never stops](2166-the-old-process-of-a-moved-chain-never.md) | open |
 | 2167 | [A damaged leader gave up half of the gateways](2167-a-damaged-leader-gave-up-half-of-the.md) | fixed |
 | 2168 | [A chain kept restarted members down with a made-up height](2168-a-chain-kept-restarted-members-down-with-a.md) | fixed |

@@ -24,7 +24,7 @@ type Raft struct {
 	DurableIndex uint64 `pb:"12"`
 	DurableTerm  uint64 `pb:"13"`
 	Installed    uint64 `pb:"14"` // the index of the last checkpoint that the sender got from a peer
-	Watermark    uint64 `pb:"15"` // see raftlog.Replica.Watermark
+	Watermark    uint64 `pb:"15"` // see raftlog.Trust.Watermark
 
 	// Beat is the sender's time, in a unit that only the sender knows. Echo is the last Beat that the sender got from
 	// ToIncarnation, and HeldUs is how many microseconds ago that was.
@@ -46,7 +46,7 @@ type Raft struct {
 	NonVoter   bool   `pb:"36"`
 	ToTerm     uint64 `pb:"37"` // the receiver's term, as far as the sender knows
 
-	// HoldersDigest stands for the holders that the sender knows, and is 0 only in release 4. Holders lists them, unless the
+	// HoldersDigest stands for the holders that the sender knows, and is never 0. Holders lists them, unless the
 	// receiver has the same. Succeeds is the incarnation among them that holds the sender's own name, or 0.
 	HoldersDigest uint64   `pb:"210"`
 	Holders       []Holder `pb:"211"`

@@ -3,10 +3,8 @@ package raftlog
 import (
 	"bufio"
 	"context"
-	"errors"
 	"io"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -17,19 +15,17 @@ import (
 // listTransfer names the transfer that takes a ListRequest, and returns a ListAnswer.
 const listTransfer = "replica-list"
 
-var errOldRelease = errors.New("replicas can be added and removed only after keelhaul admin finish-upgrade")
-
 // A ListRequest is what the operator asks of one replica. The zero value asks only for the list.
 type ListRequest struct {
 	Change *Change `pb:"1"`
-	// OnlyCheck makes the replica call CheckChange in place of ChangeList.
+	// OnlyCheck makes the replica say whether it would refuse the change, and not start it.
 	OnlyCheck bool `pb:"2"`
 }
 
 // A ListAnswer is a replica's state just before it handled a ListRequest.
 type ListAnswer struct {
 	List      protocol.ReplicaList `pb:"1"`
-	IsSettled bool                 `pb:"2"` // see Replica.IsListSettled
+	IsSettled bool                 `pb:"2"` // the replica leads, and has committed both the list and an entry of its term
 	Term      uint64               `pb:"3"`
 	Refusal   string               `pb:"4"` // why the change was refused, or empty
 }
@@ -41,9 +37,8 @@ func (request ListRequest) Send(ctx context.Context, operator *transport.Transpo
 	return answer, operator.Fetch(ctx, to, listTransfer, protobuf.Encode(&request), read)
 }
 
-// OfferList makes a node answer ListRequests. current runs on the event loop, and returns the node's replica and the
-// release that is known to be in force.
-func OfferList(n *node.Node, current func() (*Replica, genesis.Release)) {
+// OfferList makes a node answer ListRequests. current runs on the event loop, and returns the node's replica.
+func OfferList(n *node.Node, current func() *Replica) {
 	n.Transport.Offer(listTransfer, func(asker config.Node, argument []byte, w io.Writer) error {
 		if asker.Name != config.OperatorName {
 			return transport.ErrForbidden
@@ -53,24 +48,23 @@ func OfferList(n *node.Node, current func() (*Replica, genesis.Release)) {
 			return err
 		}
 		var answer *ListAnswer
-		if err := n.Call(context.Background(), func() { answer = request.handle(current()) }); err != nil {
+		if err := n.Call(context.Background(), func() { answer = request.Handle(current()) }); err != nil {
 			return err
 		}
 		return protobuf.Write(w, answer)
 	})
 }
 
-func (request ListRequest) handle(r *Replica, release genesis.Release) *ListAnswer {
-	answer := &ListAnswer{List: *r.list, IsSettled: r.IsListSettled(), Term: r.Term()}
+// Handle carries out the request at a replica, on that replica's goroutine.
+func (request ListRequest) Handle(r *Replica) *ListAnswer {
+	answer := &ListAnswer{List: *r.list, IsSettled: r.isListSettled(), Term: r.Term()}
 	var err error
 	switch {
 	case request.Change == nil:
-	case release < genesis.Release2:
-		err = errOldRelease
 	case request.OnlyCheck:
-		err = r.CheckChange(*request.Change)
+		err = r.checkChange(*request.Change)
 	default:
-		err = r.ChangeList(*request.Change)
+		err = r.changeList(*request.Change)
 	}
 	if err != nil {
 		answer.Refusal = err.Error()

@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
 
 // Raft sees only the entries that are in memory. When a follower needs older entries, raft pauses replication to that
@@ -37,10 +39,10 @@ type catchUp struct {
 func (r *Replica) tryStartCatchUp(m *pb.Message) bool {
 	p := r.peer(m.GetTo())
 	matched := p.commit
-	if r.store.holds(p.durable) {
+	if r.store.Holds(p.durable) {
 		matched = max(matched, p.durable.Index)
 	}
-	if matched+1 < r.store.diskFirst || matched >= snapshotID(m.Snapshot).Index {
+	if matched+1 < r.store.DiskFirst || matched >= storage.SnapshotID(m.Snapshot).Index {
 		return false
 	}
 	p.catchUp = &catchUp{term: m.GetTerm(), next: matched + 1, ackedAt: r.now}
@@ -103,7 +105,7 @@ func (r *Replica) someFollowerCatchesUp() (some bool) {
 	leads := r.raft.BasicStatus().RaftState == raft.StateLeader
 	for i := range r.peers {
 		p := &r.peers[i]
-		p.needsOld = p.needsOld && leads && !r.isLost(p.silence) && r.progressOf(uint64(i+1)).Match+1 < r.store.first
+		p.needsOld = p.needsOld && leads && !r.isLost(p.silence) && r.progressOf(uint64(i+1)).Match+1 < r.store.First()
 		some = some || p.needsOld
 	}
 	return some
@@ -137,11 +139,11 @@ func (r *Replica) sendReadEntries(id uint64, c *catchUp, entries []*pb.Entry) {
 	}
 	if len(entries) == 0 {
 		// The entry has been pruned meanwhile, or cannot be read. A follower that needs it must fetch a checkpoint.
-		r.store.diskFirst = max(r.store.diskFirst, c.next+1)
+		r.store.DiskFirst = max(r.store.DiskFirst, c.next+1)
 		r.abandonCatchUp(id)
 		return
 	}
-	previous := r.store.entryID(c.next - 1)
+	previous := r.store.EntryID(c.next - 1)
 	c.reading = false
 	c.next += uint64(len(entries))
 	c.unacked = append(c.unacked, c.next-1)

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
 
 const (
@@ -77,13 +77,13 @@ func (c Change) appliedTo(list *protocol.ReplicaList) (*protocol.ReplicaList, er
 	return next, nil
 }
 
-// IsListSettled reports whether this replica leads, and has committed both its list and an entry of its own term. Only
+// isListSettled reports whether this replica leads, and has committed both its list and an entry of its own term. Only
 // then may the list change again, or two lists whose majorities do not overlap could both be in use.
-func (r *Replica) IsListSettled() bool { return r.Leading() && r.list.Since.Index <= r.applied.Index }
+func (r *Replica) isListSettled() bool { return r.Leading() && r.list.Since.Index <= r.applied.Index }
 
-// CheckChange returns the reason why ChangeList would refuse a change now, or nil.
-func (r *Replica) CheckChange(c Change) error {
-	if !r.IsListSettled() {
+// checkChange returns the reason why changeList would refuse a change now, or nil.
+func (r *Replica) checkChange(c Change) error {
+	if !r.isListSettled() {
 		return errors.New("this replica does not lead, or has yet to commit the last change")
 	}
 	if c.IsDoneIn(r.list) {
@@ -110,23 +110,23 @@ func (r *Replica) isHealthy(name string) bool {
 	return name == r.Self || (p.isFit && !p.suspect && p.term == r.Term() && !r.isLost(p.silence) && r.isNear(p))
 }
 
-// ChangeList starts a change, unless CheckChange refuses it. The change is complete once it IsDoneIn the list of a
-// replica for which IsListSettled; until then the caller repeats it at whichever replica leads. A leader that is to be
+// changeList starts a change, unless checkChange refuses it. The change is complete once it IsDoneIn the list of a
+// replica for which isListSettled; until then the caller repeats it at whichever replica leads. A leader that is to be
 // removed only hands over, so a leader is always a voter.
-func (r *Replica) ChangeList(c Change) error {
+func (r *Replica) changeList(c Change) error {
 	r.processReady()
-	if err := r.CheckChange(c); err != nil || c.IsDoneIn(r.list) {
+	if err := r.checkChange(c); err != nil || c.IsDoneIn(r.list) {
 		return err
 	}
 	if c.Name == r.Self {
-		return r.HandOver("")
+		return r.HandOver("", 0)
 	}
 	next, _ := c.appliedTo(r.list)
 	// Obeying first keeps the entry from a replica that it removes. With the entry, that replica would neither campaign
 	// nor vote for a log without it, and could block the election after this leader's death.
 	r.obey(next)
-	err := r.raft.Propose(append(protobuf.Encode(next), listEntry))
+	err := r.raft.Propose(storage.EncodeList(next))
 	r.processReady()
-	r.obey(r.store.lastList())
+	r.obey(r.store.LastList())
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
 
 // checkpoints is the state of saving the replica's own checkpoints, and of fetching a peer's. At most one save or fetch
@@ -59,7 +60,7 @@ func (r *Replica) advanceCheckpoints() {
 		r.bytesSinceCapture = 0
 		r.capturedAt = r.now
 		if at, save := r.machine.Checkpoint(); save != nil {
-			r.captured = &capturedCheckpoint{at, withList(r.store.keepListAt(at.Index), save)}
+			r.captured = &capturedCheckpoint{at, storage.WithList(r.store.KeepListAt(at.Index), save)}
 		}
 	}
 	// The state machine applies entries as soon as any majority has them, but its checkpoint refers to this replica's
@@ -67,7 +68,7 @@ func (r *Replica) advanceCheckpoints() {
 	if c := r.captured; c != nil && r.durableIndex() >= c.at.Index {
 		r.captured = nil
 		r.saving = true
-		r.host.SaveCheckpoint(c.at, c.save, r.someFollowerCatchesUp())
+		r.host.SaveCheckpoint(c.at, c.save, r.someFollowerCatchesUp(), r.checkpointSaved)
 	}
 	if f := r.fetched; f != nil {
 		overtaken := f.at.Index <= r.raft.BasicStatus().GetCommit()
@@ -87,19 +88,19 @@ func (r *Replica) watchFetch() {
 	}
 }
 
-// Saved reports to the replica that its checkpoint is durable, and that the disk may have dropped the entries before
+// checkpointSaved reports to the replica that its checkpoint is durable, and that the disk may have dropped the entries before
 // logFirst.
-func (r *Replica) Saved(logFirst uint64) {
+func (r *Replica) checkpointSaved(logFirst uint64) {
 	r.saving = false
-	r.store.diskFirst = max(r.store.diskFirst, logFirst)
+	r.store.DiskFirst = max(r.store.DiskFirst, logFirst)
 }
 
 // needsCheckpoint reports whether a leader's MsgSnap names an entry that this replica's own log does not reach.
 func (r *Replica) needsCheckpoint(m *pb.Message) bool {
 	r.processReady() // Raft may have replaced entries that the store still holds.
 	s := r.raft.BasicStatus()
-	at := snapshotID(m.Snapshot)
-	return m.GetTerm() >= s.GetTerm() && at.Index > s.GetCommit() && !r.store.holds(at)
+	at := storage.SnapshotID(m.Snapshot)
+	return m.GetTerm() >= s.GetTerm() && at.Index > s.GetCommit() && !r.store.Holds(at)
 }
 
 // handleMsgSnap handles a MsgSnap for which needsCheckpoint is true. The message carries no state, and the leader
@@ -111,7 +112,7 @@ func (r *Replica) handleMsgSnap(m *pb.Message) {
 		r.fetches++
 		r.source = r.chooseSource(m)
 		r.sourceTerm = m.GetTerm()
-		r.host.FetchCheckpoint(r.source)
+		r.host.FetchCheckpoint(Fetch{From: r.source, Restore: r.restoreFetched, Done: r.checkpointFetched})
 		return
 	}
 	f := r.fetched
@@ -128,7 +129,7 @@ func (r *Replica) handleMsgSnap(m *pb.Message) {
 	}
 	r.processReady()
 	before := r.applied
-	m.Snapshot = r.store.snapshot(f.at)
+	m.Snapshot = r.store.SnapshotAt(f.at)
 	for _, m := range r.filterMessage(m, false) {
 		r.stepFiltered(m)
 	}
@@ -156,9 +157,9 @@ func (r *Replica) chooseSource(msgSnap *pb.Message) string {
 	return r.Members[msgSnap.GetFrom()-1]
 }
 
-// Fetched reports to the replica that a peer's checkpoint is durable in a directory next to its own or, if install is
+// checkpointFetched reports to the replica that a peer's checkpoint is durable in a directory next to its own or, if install is
 // nil, that the transfer failed.
-func (r *Replica) Fetched(now time.Time, at EntryID, install func()) {
+func (r *Replica) checkpointFetched(now time.Time, at EntryID, install func()) {
 	r.now = now
 	r.fetching = false
 	if install != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
 
 // A follower is replica 2 of three. It is also its own host and state machine, and counts the calls that they receive.
@@ -26,17 +27,17 @@ func newFollower(t *testing.T) *follower {
 	f := &follower{t: t}
 	c := testConfig("follower", []string{"first", "follower", "third"}, 1)
 	var err error
-	if f.Replica, err = New(time.Unix(0, 0), c, Stored{First: 1, Next: 1}, f, f); err != nil {
+	if f.Replica, err = New(time.Unix(0, 0), c, storage.Stored{First: 1, Next: 1}, f, f); err != nil {
 		t.Fatal(err)
 	}
 	return f
 }
 
-func (f *follower) FetchCheckpoint(string)                         { f.fetches++ }
-func (f *follower) SaveCheckpoint(EntryID, checkpoint.Saver, bool) { f.saves++ }
-func (f *follower) CancelStalledFetch(time.Duration)               { f.cancels++ }
+func (f *follower) FetchCheckpoint(Fetch)                                        { f.fetches++ }
+func (f *follower) SaveCheckpoint(EntryID, checkpoint.Saver, bool, func(uint64)) { f.saves++ }
+func (f *follower) CancelStalledFetch(time.Duration)                             { f.cancels++ }
 
-func (f *follower) Write(w Write) {
+func (f *follower) Write(w storage.Write) {
 	f.nullHost.writes++
 	if w.Adopt {
 		f.adoptions++
@@ -71,7 +72,7 @@ func (f *follower) deliver(from, term uint64, m *pb.Message, entries ...protocol
 }
 
 func (f *follower) deliverMsgSnap(from, term uint64, at EntryID) {
-	f.deliver(from, term, &pb.Message{Type: pb.MsgSnap.Enum(), Snapshot: f.store.snapshot(at)})
+	f.deliver(from, term, &pb.Message{Type: pb.MsgSnap.Enum(), Snapshot: f.store.SnapshotAt(at)})
 }
 
 // deliverEntry gives the follower an empty entry of the leader's term, like those that raft itself appends.
@@ -84,7 +85,7 @@ func (f *follower) deliverEntry(from, term uint64, previous EntryID, commit uint
 // still pending.
 func (f *follower) install(at, namedByLeader EntryID) {
 	f.deliverMsgSnap(1, 1, namedByLeader)
-	f.Fetched(f.now, at, func() { f.state = at })
+	f.checkpointFetched(f.now, at, func() { f.state = at })
 	f.deliverMsgSnap(1, 1, namedByLeader)
 	f.Flush(f.now)
 	if f.fetches != 1 || f.adoptions != 1 || f.state != at {
@@ -114,8 +115,8 @@ func TestNoCheckpointIsSavedUntilAFetchedOneIsAdopted(t *testing.T) {
 	f.install(at, at)
 	f.deliverEntry(1, 1, at, at.Index+1)
 	f.Flush(f.now)
-	if f.Applied().Index != at.Index+1 || f.saves > 0 {
-		t.Fatalf("with %v applied and nothing adopted, %d checkpoints were saved", f.Applied(), f.saves)
+	if f.Position().Applied.Index != at.Index+1 || f.saves > 0 {
+		t.Fatalf("with %v applied and nothing adopted, %d checkpoints were saved", f.Position().Applied, f.saves)
 	}
 	f.sync()
 	if f.saves != 1 {

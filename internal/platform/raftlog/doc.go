@@ -60,7 +60,7 @@
 //  4. A follower fetches a peer's newest checkpoint, which may end at another index than the leader's MsgSnap named.
 //     The follower rewrites the MsgSnap to that index before raft sees it, so raft acknowledges that index
 //     (checkpoint.go). This relies on the leader accepting the acknowledgement of any index.
-//  5. AdvanceTerm raises the term with a MsgAppResp that the replica sends itself (trust.go). This relies on
+//  5. advanceTerm raises the term with a MsgAppResp that the replica sends itself (trust.go). This relies on
 //     raft taking the higher term of any such message.
 //  6. Nobody calls Tick. Followers keep their own timer, and call ForgetLeader and Campaign. A leader gives raft the
 //     MsgBeat and MsgCheckQuorum that its timers would have made, and ends a transfer by one to itself (election.go).

@@ -31,7 +31,7 @@ type timers struct {
 	stopping      bool          // stopping is set by PrepareToStop, and keeps the replica from campaigning.
 	unheard       bool          // unheard says that the leader does not receive this replica's messages.
 
-	// lastIncarnations is the last value of Replica.Incarnations for which a unanimous election was due.
+	// lastIncarnations is the last value of Replica.allIncarnations for which a unanimous election was due.
 	lastIncarnations uint64
 }
 
@@ -110,7 +110,7 @@ func (r *Replica) tickFollower(s raft.BasicStatus) {
 	}
 	// After most replicas have restarted there is no leader to wait for, but only the last of the voters. The campaigns
 	// before that one started could not win, so they say nothing of how slow votes are.
-	if all := r.Incarnations(); s.Lead == raft.None && r.TooFewTrusted() && all != 0 && all != r.lastIncarnations {
+	if all := r.allIncarnations(); s.Lead == raft.None && r.tooFewTrusted() && all != 0 && all != r.lastIncarnations {
 		r.lastIncarnations, r.campaigns = all, 0
 		r.campaignAt = min(r.campaignAt, r.silence+r.heartbeatInterval()+r.turn())
 	}
@@ -139,7 +139,7 @@ func (r *Replica) tickFollower(s raft.BasicStatus) {
 // disk. A campaign would then make that vote useless, and the next vote would be as slow, so on a slow disk no election
 // would ever end. A slow voter whom the others can do without holds nobody up.
 func (r *Replica) electionAwaitsDisks() bool {
-	needsAll := r.TooFewTrusted() || !r.trusted
+	needsAll := r.tooFewTrusted() || !r.trusted
 	someVoting := false
 	promptVoters := 1
 	for i := range r.peers {
@@ -150,7 +150,7 @@ func (r *Replica) electionAwaitsDisks() bool {
 			promptVoters++
 		}
 	}
-	return someVoting && (needsAll || promptVoters < r.Majority())
+	return someVoting && (needsAll || promptVoters < r.list.Majority())
 }
 
 // noteGrantedVote is called when a vote or pre-vote of this replica leaves, for itself or another.
@@ -171,7 +171,7 @@ func (r *Replica) postponeCampaign() {
 // request before the other's grant, so the one whose turn comes later can give up.
 func (r *Replica) yields(m *pb.Message, suspect bool) bool {
 	if m.GetType() == pb.MsgPreVote && m.GetTerm() > r.Term() && r.trusted && !suspect {
-		last := r.Last()
+		last := r.lastEntry()
 		order := cmp.Or(cmp.Compare(m.GetLogTerm(), last.Term), cmp.Compare(m.GetIndex(), last.Index),
 			cmp.Compare(r.rank(r.id), r.rank(m.GetFrom())))
 		r.hasYielded = r.hasYielded || order > 0
@@ -212,7 +212,7 @@ func (r *Replica) rank(id uint64) (rank int) {
 	if r.lastLeader != raft.None {
 		leader = r.Members[r.lastLeader-1]
 	}
-	for _, other := range r.Voters() {
+	for _, other := range r.list.Voters {
 		inSameRound := (other > leader) == (name > leader)
 		if (inSameRound && other < name) || (!inSameRound && other > leader) {
 			rank++

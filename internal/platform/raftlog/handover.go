@@ -10,23 +10,19 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// handOverPatience is how long HandOverPatiently waits for the successor's disk: a write in progress, and one more.
+// HandOverPatience is the extra time that an operator gives the successor's disk: a write in progress, and one more.
 // Requests wait for that and two election timeouts more, which must stay below the 3 s of a failover.
-const handOverPatience = 2300 * time.Millisecond
+const HandOverPatience = 2300 * time.Millisecond
 
 // HandOver starts to transfer leadership to the named replica or, if the name is empty, to the ready replica with the
-// longest log. It is given up unless the successor has written the whole log within two election timeouts.
-func (r *Replica) HandOver(to string) error { return r.handOver(to, 0) }
-
-// HandOverPatiently is HandOver for the operator. It waits longer, although nothing is proposed meanwhile.
-func (r *Replica) HandOverPatiently(to string) error { return r.handOver(to, handOverPatience) }
-
-func (r *Replica) handOver(to string, extraTime time.Duration) error {
+// longest log. It is given up unless the successor has written the whole log within two election timeouts and extraTime.
+// Nothing is proposed meanwhile.
+func (r *Replica) HandOver(to string, extraTime time.Duration) error {
 	if r.raft.BasicStatus().RaftState != raft.StateLeader {
 		return errors.New("this replica does not lead")
 	}
-	if to != "" && !slices.Contains(r.Voters(), to) {
-		return fmt.Errorf("there is no replica %q; use one of %v", to, r.Voters())
+	if to != "" && !slices.Contains(r.list.Voters, to) {
+		return fmt.Errorf("there is no replica %q; use one of %v", to, r.list.Voters)
 	}
 	var best, match uint64
 	for i, name := range r.Members {
@@ -48,7 +44,7 @@ func (r *Replica) handOver(to string, extraTime time.Duration) error {
 func (r *Replica) couldSucceed(id uint64) bool {
 	p := r.peer(id)
 	isReady := id != r.id && r.isVoter(id) && p.canLead && !r.isLost(p.silence)
-	return isReady && r.progressOf(id).Match+maxLagEntries >= r.store.last()
+	return isReady && r.progressOf(id).Match+maxLagEntries >= r.store.Last()
 }
 
 // startHandOver makes raft transfer the leadership. To repeat it for the same successor does not prolong it.
@@ -73,7 +69,7 @@ func (r *Replica) PrepareToStop() bool {
 		if s.LeadTransferee != raft.None {
 			return false
 		}
-		noSuccessor := r.HandOver("") != nil
+		noSuccessor := r.HandOver("", 0) != nil
 		return noSuccessor
 	}
 	// A replica that has just handed over stays until it knows the new leader, because the successor may need its vote.

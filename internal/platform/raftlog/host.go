@@ -21,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 )
 
@@ -38,13 +39,13 @@ const (
 type nodeHost struct {
 	*node.Node
 	replica *Replica
-	files   *Files
+	files   *storage.Files
 
 	fsyncs, saves prometheus.Observer
 
-	mu     sync.Mutex    // mu guards queue.
-	queue  []Write       // queue holds the writes for the next fsync. maxUnsyncedBytes bounds its size.
-	queued chan struct{} // queued wakes writeLoop.
+	mu     sync.Mutex      // mu guards queue.
+	queue  []storage.Write // queue holds the writes for the next fsync. maxUnsyncedBytes bounds its size.
+	queued chan struct{}   // queued wakes writeLoop.
 
 	// checkpointJobs run one after the other. The channel holds at most a removal, and a save or a fetch behind the
 	// removal, so sending to it never blocks.
@@ -69,9 +70,9 @@ func (f *runningFetch) Read(p []byte) (int, error) {
 // Start restores machine from the files, and returns a replica whose peers are the nodes with n's role. Start fills in
 // Self, Seed and Log of c, and Members if that is empty. The caller must pass its event loop's Receive, Tick and Flush
 // on to the replica.
-func Start(n *node.Node, c Config, files *Files, stored Stored, machine StateMachine) (*Replica, error) {
+func Start(n *node.Node, c Config, files *storage.Files, stored storage.Stored, machine StateMachine) (*Replica, error) {
 	opened := time.Now()
-	install, list, err := Restore(machine, files.Checkpoint())
+	install, list, err := storage.Restore(machine, files.Checkpoint())
 	if err != nil {
 		return nil, fmt.Errorf("restore the checkpoint in %s: %w", n.DataDir, err)
 	}
@@ -98,9 +99,9 @@ func Start(n *node.Node, c Config, files *Files, stored Stored, machine StateMac
 	if h.replica, err = New(time.Now(), c, stored, h, machine); err != nil {
 		return nil, err
 	}
-	h.replica.SetConfigured(n.Net.CurrentTopology().Names(n.Role))
-	go n.Net.Follow(files.closed, func(t *config.Topology) {
-		n.Post(func(time.Time) { h.replica.SetConfigured(t.Names(n.Role)) })
+	h.replica.setConfigured(n.Net.CurrentTopology().Names(n.Role))
+	go n.Net.Follow(files.Closed(), func(t *config.Topology) {
+		n.Post(func(time.Time) { h.replica.setConfigured(t.Names(n.Role)) })
 	})
 	n.Logger.Info("log loaded, and suspect until caught up",
 		"checkpoint", stored.Checkpoint.Index, "first", stored.First, "next", stored.Next,
@@ -111,8 +112,8 @@ func Start(n *node.Node, c Config, files *Files, stored Stored, machine StateMac
 		}
 		return files.Send(w)
 	})
-	files.writers.Go(h.writeLoop)
-	files.writers.Go(h.checkpointLoop)
+	files.Go(h.writeLoop)
+	files.Go(h.checkpointLoop)
 	return h.replica, nil
 }
 
@@ -122,7 +123,7 @@ func (h *nodeHost) checkpointLoop() {
 		select {
 		case job := <-h.checkpointJobs:
 			job()
-		case <-h.files.closed:
+		case <-h.files.Closed():
 			return
 		}
 	}
@@ -140,7 +141,7 @@ func (h *nodeHost) Send(to string, message any) {
 }
 
 // Write implements Host.
-func (h *nodeHost) Write(w Write) {
+func (h *nodeHost) Write(w storage.Write) {
 	h.mu.Lock()
 	h.queue = append(h.queue, w)
 	h.mu.Unlock()
@@ -160,7 +161,7 @@ func (h *nodeHost) writeLoop() {
 	for {
 		select {
 		case <-h.queued:
-		case <-h.files.closed:
+		case <-h.files.Closed():
 			return
 		}
 		h.mu.Lock()
@@ -206,14 +207,14 @@ func (h *nodeHost) ReadEntries(first, last uint64, maxBytes int, done func([]*pb
 				break
 			}
 			entries = append(entries, entry)
-			maxBytes -= sizeOf(entry)
+			maxBytes -= storage.SizeOf(entry)
 		}
 		h.Post(func(time.Time) { done(entries) })
 	}()
 }
 
 // SaveCheckpoint implements Host.
-func (h *nodeHost) SaveCheckpoint(at EntryID, save checkpoint.Saver, keepMore bool) {
+func (h *nodeHost) SaveCheckpoint(at EntryID, save checkpoint.Saver, keepMore bool, done func(uint64)) {
 	h.checkpointJobs <- func() {
 		start := time.Now()
 		logFirst, err := h.files.Save(at, save, keepMore)
@@ -222,28 +223,28 @@ func (h *nodeHost) SaveCheckpoint(at EntryID, save checkpoint.Saver, keepMore bo
 			return
 		}
 		h.saves.Observe(time.Since(start).Seconds())
-		h.Post(func(time.Time) { h.replica.Saved(logFirst) })
+		h.Post(func(time.Time) { done(logFirst) })
 	}
 }
 
 // FetchCheckpoint implements Host.
-func (h *nodeHost) FetchCheckpoint(from string) {
+func (h *nodeHost) FetchCheckpoint(request Fetch) {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	fetch := &runningFetch{cancel: cancel}
 	h.fetch = fetch
 	h.checkpointJobs <- func() {
 		defer cancel(nil)
-		h.Logger.Info("fetching a checkpoint", "from", from)
+		h.Logger.Info("fetching a checkpoint", "from", request.From)
 		began := time.Now()
 		var at EntryID
 		var install func()
 		var received, restored time.Time
-		err := h.Transport.Fetch(ctx, from, checkpointTransfer, nil, func(in *bufio.Reader) error {
+		err := h.Transport.Fetch(ctx, request.From, checkpointTransfer, nil, func(in *bufio.Reader) error {
 			fetch.in = in
 			return h.files.Receive(bufio.NewReader(fetch), func(r *checkpoint.Reader) (err error) {
 				at = r.At
 				received = time.Now()
-				install, err = h.replica.RestoreFetched(r)
+				install, err = request.Restore(r)
 				restored = time.Now()
 				return err
 			})
@@ -262,7 +263,7 @@ func (h *nodeHost) FetchCheckpoint(from string) {
 				"restoring", restored.Sub(received).Round(time.Millisecond),
 				"syncing", time.Since(restored).Round(time.Millisecond))
 		}
-		h.Post(func(now time.Time) { h.replica.Fetched(now, at, install) })
+		h.Post(func(now time.Time) { request.Done(now, at, install) })
 	}
 }
 

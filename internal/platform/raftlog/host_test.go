@@ -15,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
@@ -75,12 +76,12 @@ func TestAFollowerWithNoRoomForACheckpointStops(t *testing.T) {
 	n, err := node.Open(network.Dir, "sequencer-1", t.TempDir(), config.Sequencer)
 	check(err)
 	fs := &fillingFS{FS: disk.OS}
-	files, stored, err := OpenFiles(fs, n.DataDir, smallFiles)
+	files, stored, err := storage.OpenFiles(fs, n.DataDir, storage.Options{Streams: []string{"short", "long"}, LogBytes: 20 << 10})
 	check(err)
 	replica, err := Start(n, Config{ElectionTimeout: time.Hour}, files, stored, emptyMachine{})
 	check(err)
 	fs.full = true
-	replica.host.FetchCheckpoint(peer.Name)
+	replica.host.FetchCheckpoint(Fetch{From: peer.Name})
 
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()

@@ -36,7 +36,7 @@ type offer struct {
 
 // A Reach is what only the state machine can measure of its replica's offer.
 type Reach struct {
-	// Gateways counts those whose requests would reach the replica. It is 1 until SetReach is called.
+	// Gateways counts those whose requests would reach the replica.
 	Gateways int
 	// Delay is what the links from those gateways, and a shortage of processors, would add to each commit.
 	Delay time.Duration
@@ -47,7 +47,6 @@ type Reach struct {
 // leaderJudge is the state of the rule.
 type leaderJudge struct {
 	reach Reach
-	unfit bool  // unfit is set by SetUnfitToLead.
 	offer offer // offer is this replica's, as of the last tick.
 	// outbidFor is the time that counts toward patience. It is negative after an attempt to make way.
 	outbidFor time.Duration
@@ -62,9 +61,6 @@ type bid struct {
 	isOutbidUntil time.Duration
 }
 
-// SetReach gives the state machine's part of the replica's offer.
-func (r *Replica) SetReach(reach Reach) { r.reach = reach }
-
 // damageDelay returns the least delay that this replica offers. With damage, outbids finds it only just intolerable, for
 // a leader and a challenger alike. So one more gateway outweighs it.
 func (r *Replica) damageDelay(leads bool) time.Duration {
@@ -77,10 +73,6 @@ func (r *Replica) damageDelay(leads bool) time.Duration {
 	}
 	return ofChallenger
 }
-
-// SetUnfitToLead says whether the state machine could not do its work if this replica led. An unfit leader makes way,
-// and no leader hands over to an unfit replica. It may still win an election, because it may have the only complete log.
-func (r *Replica) SetUnfitToLead(unfit bool) { r.unfit = unfit }
 
 // outbids is the rule. It reports whether a challenger would deliver more than the leader, even with twice the delay
 // that the challenger has measured.
@@ -107,7 +99,7 @@ func (r *Replica) updateOffer(leads bool, passed time.Duration) {
 	if remembered := float64(r.offer.delay) * (1 - passed.Seconds()/offerMemory.Seconds()); !leads {
 		delay = max(delay, time.Duration(remembered))
 	}
-	r.offer = offer{isFit: !r.unfit, gateways: uint64(r.reach.Gateways), delay: max(delay, r.damageDelay(leads))}
+	r.offer = offer{isFit: !r.advice.UnfitToLead, gateways: uint64(r.reach.Gateways), delay: max(delay, r.damageDelay(leads))}
 }
 
 // judgeLeader makes this leader give way if it has been outbid for long enough.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
 
 // storedBytes is the size of each old entry.
@@ -35,7 +36,7 @@ type recordingHost struct {
 	keptMore   bool                // keptMore is the last argument of the last SaveCheckpoint.
 }
 
-func (h *recordingHost) SaveCheckpoint(_ EntryID, _ checkpoint.Saver, keepMore bool) {
+func (h *recordingHost) SaveCheckpoint(_ EntryID, _ checkpoint.Saver, keepMore bool, _ func(uint64)) {
 	h.keptMore = keepMore
 }
 
@@ -70,7 +71,7 @@ func (h *recordingHost) Send(to string, message any) {
 func elect(t *testing.T, next uint64, more ...string) testLeader {
 	host := &recordingHost{ends: map[string][]uint64{}}
 	c := testConfig("leader", append([]string{"leader", "second", "third"}, more...), 1<<40)
-	stored := Stored{Checkpoint: EntryID{Index: next - 1, Term: 1}, First: 1, Next: next, Read: host.Read}
+	stored := storage.Stored{Checkpoint: EntryID{Index: next - 1, Term: 1}, First: 1, Next: next, Read: host.Read}
 	r, err := New(time.Unix(0, 0), c, stored, host, host)
 	if err != nil {
 		t.Fatal(err)
@@ -148,7 +149,7 @@ func (e testLeader) sent(to uint64) uint64 {
 func TestAFollowerWithALongRoundTripGainsOnTheLogInSmallSteps(t *testing.T) {
 	const next, roundTrip, designLoad = 40_000, 100 * time.Millisecond, 27 << 20
 	e := elect(t, next)
-	e.acknowledge(2, e.Last().Index)
+	e.acknowledge(2, e.Position().Last.Index)
 	e.rejectProbe(3, 1)
 	var acked uint64
 	for range time.Second / roundTrip {
@@ -178,7 +179,7 @@ func TestAFollowerWithALongRoundTripGainsOnTheLogInSmallSteps(t *testing.T) {
 
 func TestProposalsDoNotSpeedUpACatchUp(t *testing.T) {
 	e := elect(t, 2000)
-	e.acknowledge(2, e.Last().Index)
+	e.acknowledge(2, e.Position().Last.Index)
 	e.rejectProbe(3, 1)
 	e.tick()
 	for range 100 {
@@ -190,8 +191,8 @@ func TestProposalsDoNotSpeedUpACatchUp(t *testing.T) {
 	if got := (e.sent(3) - 1) * storedBytes; got != catchUpBytes {
 		t.Fatalf("the follower got %d bytes in one tick", got)
 	}
-	if e.sent(2) != e.Last().Index {
-		t.Fatalf("the other follower got %d entries of %d", e.sent(2), e.Last().Index)
+	if e.sent(2) != e.Position().Last.Index {
+		t.Fatalf("the other follower got %d entries of %d", e.sent(2), e.Position().Last.Index)
 	}
 }
 
@@ -203,17 +204,17 @@ func TestAFollowerThatTheQuorumNeedsGoesFromOldEntriesToNewOnes(t *testing.T) {
 		e.tick()
 		e.acknowledge(3, e.sent(3))
 	}
-	if !e.Leading() || e.Pending() > 0 {
+	if !e.Leading() || e.Position().Pending > 0 {
 		t.Fatalf("the follower got %d entries of %d, and the leader has applied %d",
-			e.sent(3), e.Last().Index, e.Applied().Index)
+			e.sent(3), e.Position().Last.Index, e.Position().Applied.Index)
 	}
 }
 
 func TestFollowersThatAreBehindDoNotShareABudget(t *testing.T) {
 	const next, ticks = 20_000, 5
 	e := elect(t, next, "fourth", "fifth")
-	e.acknowledge(2, e.Last().Index)
-	e.acknowledge(3, e.Last().Index)
+	e.acknowledge(2, e.Position().Last.Index)
+	e.acknowledge(3, e.Position().Last.Index)
 	starts := map[uint64]uint64{4: 1, 5: next / 2}
 	for from, start := range starts {
 		e.rejectProbe(from, start)
@@ -249,7 +250,7 @@ func TestALeaderSendsMsgSnapOnlyIfItsDiskLacksTheEntries(t *testing.T) {
 	const logFirst = 1000
 	for last, wantMsgSnap := range map[uint64]bool{logFirst - 2: true, logFirst - 1: false} {
 		e := elect(t, 2000)
-		e.Saved(logFirst)
+		e.checkpointSaved(logFirst)
 		e.rejectProbe(3, last)
 		e.tick()
 		sentMsgSnap, sentEntries := e.host.msgSnaps > 0, e.sent(3) > 0
@@ -295,17 +296,17 @@ func TestAFollowerThatNeedsAnUnreadableEntryIsSentMsgSnap(t *testing.T) {
 
 func TestALeaderKeepsMoreOfItsLogUntilAFollowerThatFetchesHasCaughtUp(t *testing.T) {
 	e := elect(t, 2000)
-	e.acknowledge(2, e.Last().Index)
+	e.acknowledge(2, e.Position().Last.Index)
 	keepsMore := func() bool {
 		e.captured = &capturedCheckpoint{}
 		e.flush()
-		e.Saved(1000)
+		e.checkpointSaved(1000)
 		return e.host.keptMore
 	}
 	before := keepsMore()
 	e.rejectProbe(3, 1)
 	during := keepsMore()
-	e.acknowledge(3, e.Last().Index)
+	e.acknowledge(3, e.Position().Last.Index)
 	if after := keepsMore(); before || !during || after {
 		t.Fatalf("the leader keeps more before the fetch: %t, during it: %t, after it: %t", before, during, after)
 	}
@@ -316,7 +317,7 @@ func TestAPatientHandOverWaitsForASlowDiskButNotForEver(t *testing.T) {
 	e.acknowledge(2, 9)
 	e.peer(2).canLead = true
 	e.ElectionTimeout = 120 * time.Millisecond
-	if err := e.HandOverPatiently("second"); err != nil {
+	if err := e.HandOver("second", HandOverPatience); err != nil {
 		t.Fatal(err)
 	}
 	began := e.now
@@ -324,7 +325,7 @@ func TestAPatientHandOverWaitsForASlowDiskButNotForEver(t *testing.T) {
 		e.tick()
 		e.deliver(2, 9, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
 	}
-	if waited := e.now.Sub(began); waited < handOverPatience || waited >= 3*time.Second {
+	if waited := e.now.Sub(began); waited < HandOverPatience || waited >= 3*time.Second {
 		t.Fatalf("the leader waited for %v", waited)
 	}
 }

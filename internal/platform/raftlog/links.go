@@ -39,12 +39,12 @@ type link struct {
 type linkTimes struct {
 	lastTick time.Time     // lastTick is when Tick last ran.
 	ran      time.Duration // ran is the clock as of lastTick.
-	// roundTrip is described at RoundTrip.
+	// roundTrip is described at Timing.RoundTrip.
 	roundTrip time.Duration
-	// writeTime is described at WriteTime.
+	// writeTime is described at Timing.WriteTime.
 	writeTime time.Duration
 	ownWrites writeTimes
-	// jitter is described at Jitter.
+	// jitter is described at Timing.Jitter.
 	jitter time.Duration
 	// lastSilence is for how long, as of lastTick, the replica had not heard from those whom it needs.
 	lastSilence time.Duration
@@ -120,18 +120,8 @@ func (r *Replica) followJitter(pause, passed time.Duration) {
 	r.jitter = min(max(r.jitter+growth-passed/10, 0), 2*r.ElectionTimeout)
 }
 
-// Jitter returns by how much timeouts are lengthened because this replica, or the messages that it needs, have lately
-// been held up and have then gone on. Overload does that to every replica, and no election would help.
-func (r *Replica) Jitter() time.Duration { return r.jitter }
-
 // timeout returns how long a follower now goes without a message from the leader before it campaigns.
 func (r *Replica) timeout() time.Duration { return r.ElectionTimeout + r.jitter }
-
-// RoundTrip returns the time in which a majority has lately answered this replica, not counting their disks.
-func (r *Replica) RoundTrip() time.Duration { return r.roundTrip }
-
-// WriteTime returns the time in which the disks of a majority have lately finished a write.
-func (r *Replica) WriteTime() time.Duration { return r.writeTime }
 
 const (
 	// roundTripsPerFailover counts the pre-vote, the vote, a new leader's two first entries, a permit, and one to spare.
@@ -140,10 +130,29 @@ const (
 	writesPerFailover = 4
 )
 
-// FailoverTime returns how long it would take now, by the measured timeouts, from a leader's falling silent until its
-// successor has decided the entries that it inherits. Half of the timeout is added for the successor's own work.
-func (r *Replica) FailoverTime() time.Duration {
-	return r.timeout() + r.ElectionTimeout/2 + roundTripsPerFailover*r.roundTrip + writesPerFailover*r.writeTime
+// A Timing is what a replica has lately measured, and the waits that follow from it.
+type Timing struct {
+	// Jitter is by how much timeouts are lengthened because this replica, or the messages that it needs, have been held up
+	// and have then gone on. Overload does that to every replica, and no election would help.
+	Jitter time.Duration
+	// RoundTrip is the time in which a majority has answered this replica, not counting their disks.
+	RoundTrip time.Duration
+	// WriteTime is the time in which the disks of a majority have finished a write.
+	WriteTime time.Duration
+	// FailoverTime is how long it would take from a leader's falling silent until its successor has decided the entries
+	// that it inherits. Half of the timeout is added for the successor's own work.
+	FailoverTime time.Duration
+	// Patience is how long a leader waits for work that it has left to a follower, on a calm network.
+	Patience time.Duration
+}
+
+// Timing returns the replica's present Timing.
+func (r *Replica) Timing() Timing {
+	return Timing{
+		Jitter: r.jitter, RoundTrip: r.roundTrip, WriteTime: r.writeTime,
+		FailoverTime: r.timeout() + r.ElectionTimeout/2 + roundTripsPerFailover*r.roundTrip + writesPerFailover*r.writeTime,
+		Patience:     r.heartbeatInterval() + min(2*r.roundTrip, r.ElectionTimeout/4),
+	}
 }
 
 // ofMajority returns the least time within which a majority of the voters lie, given this replica's own.
@@ -156,11 +165,11 @@ func (r *Replica) ofMajority(own time.Duration, timeOf func(*peer) time.Duration
 			times = append(times, min(timeOf(&r.peers[i]), never))
 		}
 	}
-	if len(times) < r.Majority() {
+	if len(times) < r.list.Majority() {
 		return never
 	}
 	slices.Sort(times)
-	return times[r.Majority()-1]
+	return times[r.list.Majority()-1]
 }
 
 // majoritySilence returns for how long this leader has not heard from a majority that could commit its entries.
@@ -184,18 +193,6 @@ func (r *Replica) answerTime(writes time.Duration) time.Duration {
 // isLost reports whether a replica that has been silent for so long counts as out of reach.
 func (r *Replica) isLost(silence time.Duration) bool {
 	return silence >= electionsUntilLost*r.ElectionTimeout
-}
-
-// Unheard returns the voters that have long been silent. Two followers need each other only once their leader is gone.
-func (r *Replica) Unheard() []string {
-	names := []string{}
-	for i, name := range r.Members {
-		silence := r.peers[i].silence
-		if name != r.Self && r.isVoter(uint64(i+1)) && silence >= longSilence && r.isLost(silence) {
-			names = append(names, name)
-		}
-	}
-	return names
 }
 
 // addMeasurements completes an envelope to a peer with the times of the link, and with this replica's offer.

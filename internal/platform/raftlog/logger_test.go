@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
 
 func TestRaftsLogGoesToTheNodesLogWithinABound(t *testing.T) {
@@ -12,7 +14,7 @@ func TestRaftsLogGoesToTheNodesLogWithinABound(t *testing.T) {
 	now, host := time.Unix(0, 0), new(nullHost)
 	c := testConfig("alone", []string{"alone", "second", "third"}, 0)
 	c.Log = slog.New(slog.NewTextHandler(&out, nil))
-	r, err := New(now, c, Stored{First: 1, Next: 1}, host, host)
+	r, err := New(now, c, storage.Stored{First: 1, Next: 1}, host, host)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,8 +1,6 @@
 package raftlog
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"hash/fnv"
 	"slices"
@@ -11,9 +9,9 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
 
 // The list of replicas is part of the log. It is Config.Members until a list entry replaces it. As in section 4.1 of
@@ -31,9 +29,6 @@ const (
 	placeholderID = maxKnownReplicas + 1
 )
 
-// checkpointMark begins a checkpoint's data if a list, after its length, precedes the state machine's part.
-const checkpointMark = "\x00replica list\x00"
-
 var errTooManyReplicas = errors.New("this process has known too many replicas; start it again")
 
 // membership is what a replica derives from the last list in its log, and from the configuration.
@@ -48,20 +43,14 @@ type membership struct {
 // List returns the last list in the log.
 func (r *Replica) List() *protocol.ReplicaList { return r.list }
 
-// Voters returns the names of the replicas that count toward a majority. The caller must not change the list.
-func (r *Replica) Voters() []string { return r.list.Voters }
-
-// Majority returns how many voters form a quorum.
-func (r *Replica) Majority() int { return r.list.Majority() }
-
 // Peers returns the other voters, and the replicas of the configuration that the list has not removed. The
 // caller must not change the result.
 func (r *Replica) Peers() []string { return r.others }
 
-// SetConfigured tells the replica which replicas network.toml has. That gives none of them a vote, but a unanimous
+// setConfigured tells the replica which replicas network.toml has. That gives none of them a vote, but a unanimous
 // election waits to hear from each; see nonvoters.go. A replica becomes a learner only once every node has its entry, so
 // a learner that the file lacks is one that the operator has given up.
-func (r *Replica) SetConfigured(names []string) {
+func (r *Replica) setConfigured(names []string) {
 	r.configured = names
 	r.others = nil
 	for _, name := range slices.Concat(r.list.Voters, names) {
@@ -73,7 +62,7 @@ func (r *Replica) SetConfigured(names []string) {
 }
 
 // isVoter reports whether the replica with the given raft ID counts toward a majority, and may lead.
-func (r *Replica) isVoter(id uint64) bool { return slices.Contains(r.store.members.Voters, id) }
+func (r *Replica) isVoter(id uint64) bool { return slices.Contains(r.store.Members.Voters, id) }
 
 // idOf returns the raft ID of a name, and numbers the name if it is new. It returns raft.None if no number is left.
 func (r *Replica) idOf(name string) uint64 {
@@ -97,7 +86,7 @@ func (r *Replica) obey(list *protocol.ReplicaList) {
 		r.digest = DigestOf(list.Voters)
 		r.Log.Info("the list of replicas is now", "voters", list.Voters, "learners", list.Learners)
 	}
-	r.SetConfigured(r.configured)
+	r.setConfigured(r.configured)
 	for _, name := range list.Voters { // The voters come first, because raft must never be left without any.
 		if id := r.idOf(name); id == raft.None {
 			r.host.Fail(errTooManyReplicas)
@@ -111,7 +100,7 @@ func (r *Replica) obey(list *protocol.ReplicaList) {
 	}
 	for i, name := range r.Members {
 		id := uint64(i + 1)
-		learns, isKept := slices.Contains(r.store.members.Learners, id), list.Has(name) || id == r.id
+		learns, isKept := slices.Contains(r.store.Members.Learners, id), list.Has(name) || id == r.id
 		switch {
 		case list.Votes(name):
 			continue
@@ -132,7 +121,7 @@ func DigestOf(names []string) uint64 {
 }
 
 func (r *Replica) configureRaft(kind pb.ConfChangeType, id uint64) {
-	r.store.members = r.raft.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: &id})
+	r.store.Members = r.raft.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: &id})
 }
 
 // forgetProgress makes a leader's raft forget what a follower has acknowledged, which raft does only if the follower is
@@ -154,54 +143,14 @@ func forgetProgress(leader *raft.RawNode, members *pb.ConfState, id uint64) {
 	}
 }
 
-// decodeList returns the list in a list entry, or nil for any other entry.
-func decodeList(entry *pb.Entry) *protocol.ReplicaList {
-	if size := len(entry.Data); size == 0 || entry.Data[size-1] != listEntry {
-		return nil
-	}
-	list := new(protocol.ReplicaList)
-	if protobuf.Decode(ProposalOf(entry.Data), list) != nil || len(list.Voters) == 0 {
-		return nil
-	}
-	list.Since = protocol.Basis{Index: entry.GetIndex(), Term: entry.GetTerm()}
-	return list
-}
-
-// withList returns a Saver that puts a list before the data of save. A list that has never changed is left out.
-func withList(list *protocol.ReplicaList, save checkpoint.Saver) checkpoint.Saver {
-	if list.Since.Index == 0 {
-		return save
-	}
-	return func(streams []*checkpoint.Appender) ([]byte, []uint64, error) {
-		data, entries, err := save(streams)
-		encoded := protobuf.Encode(list)
-		return slices.Concat(binary.AppendUvarint([]byte(checkpointMark), uint64(len(encoded))), encoded, data), entries, err
-	}
-}
-
-// Restore passes a state machine its part of a checkpoint, as StateMachine.Restore describes. list is for Stored.List.
-func Restore(machine StateMachine, in *checkpoint.Reader) (install func(), list *protocol.ReplicaList, err error) {
-	if rest, hasList := bytes.CutPrefix(in.Data, []byte(checkpointMark)); hasList {
-		length, start := binary.Uvarint(rest)
-		rest, list = rest[max(start, 0):], new(protocol.ReplicaList)
-		if length > uint64(len(rest)) || protobuf.Decode(rest[:length], list) != nil || len(list.Voters) == 0 {
-			return nil, nil, errors.New("the checkpoint's list of replicas is malformed")
-		}
-		in = new(*in)
-		in.Data = rest[length:]
-	}
-	install, err = machine.Restore(in)
-	return install, list, err
-}
-
-// RestoreFetched is Restore for a checkpoint that the Host has fetched. Its install replaces the list too. Any
+// restoreFetched is storage.Restore for a checkpoint that the Host has fetched. Its install replaces the list too. Any
 // goroutine may call it.
-func (r *Replica) RestoreFetched(in *checkpoint.Reader) (install func(), err error) {
+func (r *Replica) restoreFetched(in *checkpoint.Reader) (install func(), err error) {
 	at := in.At
-	installState, list, err := Restore(r.machine, in)
+	installState, list, err := storage.Restore(r.machine, in)
 	return func() {
-		r.store.replaceListsThrough(at.Index, list)
-		r.obey(r.store.lastList())
+		r.store.ReplaceListsThrough(at.Index, list)
+		r.obey(r.store.LastList())
 		installState()
 	}, err
 }

@@ -9,8 +9,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
 
 // A listGroup is real replicas with instant disks and links.
@@ -37,7 +36,7 @@ type listHost struct {
 	node *listNode
 }
 
-func (h listHost) Write(w Write) {
+func (h listHost) Write(w storage.Write) {
 	h.writes++
 	if n := h.node; len(w.Entries) > 0 {
 		n.entries = slices.Concat(n.entries[:w.Entries[0].GetIndex()-1], w.Entries)
@@ -68,11 +67,11 @@ func (g *listGroup) start(name string, entries []*pb.Entry) {
 	c.Seed, c.MemoryBytes = g.starts, 1<<20
 	read := func(index uint64) (*pb.Entry, error) { return entries[index-1], nil }
 	var err error
-	n.Replica, err = New(g.now, c, Stored{First: 1, Next: uint64(len(entries)) + 1, Read: read}, listHost{&n.nullHost, n}, &n.nullHost)
+	n.Replica, err = New(g.now, c, storage.Stored{First: 1, Next: uint64(len(entries)) + 1, Read: read}, listHost{&n.nullHost, n}, &n.nullHost)
 	if err != nil {
 		g.t.Fatal(err)
 	}
-	n.SetConfigured(g.configured)
+	n.setConfigured(g.configured)
 	g.nodes[name] = n
 }
 
@@ -90,7 +89,7 @@ func (g *listGroup) run(d time.Duration) (leader *listNode) {
 			n.nullHost.writes = 0
 			n.Synced(g.now, writes)
 			n.Tick(g.now)
-			if n.Flush(g.now); n.IsListSettled() && !n.isCut {
+			if n.Flush(g.now); n.isListSettled() && !n.isCut {
 				leader = n
 			}
 		}
@@ -114,7 +113,7 @@ func (g *listGroup) change(kind ChangeKind, name string) error {
 		if c.IsDoneIn(leader.List()) {
 			return nil
 		}
-		if err := leader.ChangeList(c); err != nil {
+		if err := leader.changeList(c); err != nil {
 			return err
 		}
 	}
@@ -157,8 +156,8 @@ func TestEveryFounderCanBeReplacedAndAnEmptyDiskStillCatchesUp(t *testing.T) {
 	g.start("f", nil)
 	g.leader()
 	for name, n := range g.nodes {
-		if !n.CaughtUp() || !slices.Equal(n.Voters(), []string{"d", "e", "f"}) {
-			t.Errorf("%s has the voters %v, and caught up is %v", name, n.Voters(), n.CaughtUp())
+		if !n.CaughtUp() || !slices.Equal(n.list.Voters, []string{"d", "e", "f"}) {
+			t.Errorf("%s has the voters %v, and caught up is %v", name, n.list.Voters, n.CaughtUp())
 		}
 	}
 }
@@ -169,20 +168,20 @@ func TestARestartOfOneOfFourVotersDoesNotLetTwoCommit(t *testing.T) {
 	leader := g.leader()
 	silent, restarted := leader.Peers()[0], leader.Peers()[1]
 	g.nodes[silent].isCut, g.nodes[restarted].isCut = true, true
-	before := leader.Applied()
+	before := leader.Position().Applied
 	leader.Propose([]byte("on two disks"))
 	g.run(100 * time.Millisecond)
 	g.start(restarted, g.nodes[restarted].entries)
 	g.run(500 * time.Millisecond)
-	if !leader.peer(leader.idOf(restarted)).suspect || leader.Applied() != before {
-		t.Errorf("the leader has missed the restart, or has gone from entry %v to %v", before, leader.Applied())
+	if !leader.peer(leader.idOf(restarted)).suspect || leader.Position().Applied != before {
+		t.Errorf("the leader has missed the restart, or has gone from entry %v to %v", before, leader.Position().Applied)
 	}
 }
 
 func TestFoundersThatLoseTheirDisksElectNoneOfThemselvesOverALaterVoter(t *testing.T) {
 	g := newListGroup(t, "a", "b", "c")
 	g.add("d")
-	committed := g.leader().Applied()
+	committed := g.leader().Position().Applied
 	g.nodes["d"].isCut = true
 	for _, name := range g.founders {
 		g.start(name, nil)
@@ -191,7 +190,7 @@ func TestFoundersThatLoseTheirDisksElectNoneOfThemselvesOverALaterVoter(t *testi
 		t.Fatal(leader.Self, "leads with an empty log")
 	}
 	g.nodes["d"].isCut = false
-	if !g.leader().store.holds(committed) {
+	if !g.leader().store.Holds(committed) {
 		t.Error("the leader lacks a committed entry")
 	}
 }
@@ -201,17 +200,17 @@ func TestAnUncommittedRemovalDoesNotShutOutTheOnlyCompleteLog(t *testing.T) {
 	old := g.leader()
 	leaving, other := old.Peers()[0], old.Peers()[1]
 	old.isCut = true
-	if err := old.ChangeList(Change{Remove, leaving}); err != nil {
+	if err := old.changeList(Change{Remove, leaving}); err != nil {
 		t.Fatal(err)
 	}
-	committed := g.leader().Applied()
+	committed := g.leader().Position().Applied
 	old.isCut, g.nodes[leaving].isCut = false, true
 	g.start(other, nil)
 	if leader := g.run(20 * time.Second); leader != nil {
 		t.Fatal(leader.Self, "leads without the committed entry", committed)
 	}
 	g.nodes[leaving].isCut = false
-	if leader := g.leader(); !leader.store.holds(committed) || len(old.Voters()) != 3 {
+	if leader := g.leader(); !leader.store.Holds(committed) || len(old.list.Voters) != 3 {
 		t.Error("a committed entry is lost, or the removal is still obeyed")
 	}
 }
@@ -220,7 +219,7 @@ func TestATermThatOnlyALearnerRemembersIsNotUsedAgain(t *testing.T) {
 	g := newListGroup(t, "a", "b", "c")
 	g.addLearner("d")
 	g.nodes["d"].isCut = true
-	g.nodes["d"].AdvanceTerm(50)
+	g.nodes["d"].advanceTerm(50)
 	for _, name := range g.founders {
 		g.start(name, g.nodes[name].entries)
 	}
@@ -234,8 +233,8 @@ func TestAMistakenChangeIsRefusedWithItsReason(t *testing.T) {
 	g := newListGroup(t, "a", "b", "c")
 	refuses := func(kind ChangeKind, name, reason string) {
 		t.Helper()
-		before := g.leader().Last()
-		if err := g.change(kind, name); err == nil || !strings.Contains(err.Error(), reason) || g.leader().Last() != before {
+		before := g.leader().Position().Last
+		if err := g.change(kind, name); err == nil || !strings.Contains(err.Error(), reason) || g.leader().Position().Last != before {
 			t.Errorf("change %d of %s gives %v, or has changed the log", kind, name, err)
 		}
 	}
@@ -252,32 +251,6 @@ func TestAMistakenChangeIsRefusedWithItsReason(t *testing.T) {
 	refuses(Remove, "a", "last voter")
 }
 
-// A dataMachine keeps the data of the checkpoint that it was restored from.
-type dataMachine struct {
-	StateMachine
-	data string
-}
-
-func (m *dataMachine) Restore(in *checkpoint.Reader) (func(), error) {
-	m.data = string(in.Data)
-	return func() {}, nil
-}
-
-func TestACheckpointCarriesTheListOnlyIfItHasChanged(t *testing.T) {
-	save := func([]*checkpoint.Appender) ([]byte, []uint64, error) { return []byte("state"), nil, nil }
-	list := &protocol.ReplicaList{Voters: []string{"a", "d"}}
-	if data, _, _ := withList(list, save)(nil); string(data) != "state" {
-		t.Errorf("release 1 cannot read %q", data)
-	}
-	list.Since = protocol.Basis{Index: 7, Term: 2}
-	data, _, _ := withList(list, save)(nil)
-	machine := new(dataMachine)
-	_, restored, err := Restore(machine, &checkpoint.Reader{Data: data})
-	if err != nil || machine.data != "state" || restored.Since != list.Since || !slices.Equal(restored.Voters, list.Voters) {
-		t.Errorf("the checkpoint gives %q, %+v and %v", machine.data, restored, err)
-	}
-}
-
 func TestRestartedVotersWaitForADeadLearnerOnlyUntilItsEntryIsDeleted(t *testing.T) {
 	g := newListGroup(t, "a", "b", "c")
 	g.addLearner("d")
@@ -289,7 +262,7 @@ func TestRestartedVotersWaitForADeadLearnerOnlyUntilItsEntryIsDeleted(t *testing
 		t.Fatal(leader.Self, "leads without a replica that may have become a voter")
 	}
 	for _, name := range g.founders {
-		g.nodes[name].SetConfigured(g.founders)
+		g.nodes[name].setConfigured(g.founders)
 	}
 	g.must(Remove, "d")
 }
@@ -309,12 +282,12 @@ func TestTheOnlyCompleteLogWinsAlthoughTheOthersTakeItForALearners(t *testing.T)
 	g.addLearner("d")
 	snapshot := g.nodes["a"].entries
 	g.must(Promote, "d")
-	committed := g.leader().Applied()
+	committed := g.leader().Position().Applied
 	for _, name := range g.founders {
 		g.start(name, snapshot)
 	}
 	g.start("d", g.nodes["d"].entries)
-	if !g.leader().store.holds(committed) {
+	if !g.leader().store.Holds(committed) {
 		t.Error("the leader lacks a committed entry")
 	}
 }

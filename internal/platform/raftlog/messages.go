@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
 
 // maxNumber bounds the terms and indexes that a peer may name, so that counting on from them never overflows.
@@ -68,7 +69,7 @@ func (r *Replica) decode(from uint64, envelope *protocol.Raft) *pb.Message {
 	}
 	m.From, m.To = &from, &r.id // The sender numbers the replicas in its own way.
 	if m.Snapshot != nil {
-		m.Snapshot = r.store.snapshot(snapshotID(m.Snapshot))
+		m.Snapshot = r.store.SnapshotAt(storage.SnapshotID(m.Snapshot))
 	}
 	for i, e := range envelope.Entries {
 		index := m.GetIndex() + 1 + uint64(i)
@@ -98,7 +99,7 @@ func (r *Replica) isPossible(m *pb.Message) bool {
 	case pb.MsgAppResp:
 		return m.GetTerm() > 0 && r.reaches(m.GetIndex())
 	case pb.MsgSnap:
-		at := snapshotID(m.Snapshot)
+		at := storage.SnapshotID(m.Snapshot)
 		return at.Term > 0 && at.Term <= m.GetTerm() && at.Index <= maxNumber
 	case pb.MsgApp:
 		term := m.GetLogTerm()
@@ -116,15 +117,15 @@ func (r *Replica) isPossible(m *pb.Message) bool {
 
 // reaches reports whether the log has an entry at index, or had one before a checkpoint replaced it.
 func (r *Replica) reaches(index uint64) bool {
-	if index > r.store.last() {
+	if index > r.store.Last() {
 		r.processReady() // Raft may have entries that the store has not received yet.
 	}
-	return index <= r.store.last()
+	return index <= r.store.Last()
 }
 
 // step handles a raft message, as far as the trust rules allow. suspect says whether the sender is suspect.
 func (r *Replica) step(m *pb.Message, suspect bool) {
-	if m.GetType() == pb.MsgApp && r.Backlogged() {
+	if m.GetType() == pb.MsgApp && r.isBacklogged() {
 		return // The leader sends the entries again.
 	}
 	if r.yields(m, suspect) {
@@ -213,7 +214,7 @@ func (r *Replica) send(m addressed) {
 // sendEnvelope sends a peer this replica's status, together with an encoded raft message if message is not empty.
 func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries ...protocol.Entry) {
 	s := r.raft.BasicStatus()
-	durable := r.Durable()
+	durable := r.durableEntry()
 	r.host.Send(r.Members[to-1], r.addMeasurements(r.peer(to), r.addHolders(r.peer(to), &protocol.Raft{
 		LogID:       r.LogID,
 		Incarnation: r.incarnation, ToIncarnation: toIncarnation, Suspect: !r.trusted,

@@ -62,11 +62,11 @@ func TestAFollowerWhoseDiskStallsTakesOnlySoManyEntries(t *testing.T) {
 	f := newFollower(t)
 	entry := protocol.Entry{Term: 1, Data: make([]byte, 1<<20)}
 	for range 100 {
-		last := f.Last()
+		last := f.Position().Last
 		f.deliver(1, 1, &pb.Message{Type: pb.MsgApp.Enum(), Index: &last.Index, LogTerm: &last.Term}, entry)
 		f.Flush(f.now)
 	}
-	if held := f.Last().Index; held > 32 {
+	if held := f.Position().Last.Index; held > 32 {
 		t.Fatalf("the follower holds %d MiB that are not on its disk", held)
 	}
 }

@@ -19,9 +19,6 @@ import (
 //   - A suspect process gets a barrier only if it names the holder that it succeeds. So a late message of a dead process
 //     takes the name from no later one.
 //   - A suspect process that has lost the name needs another barrier, since its rival may have acknowledged more.
-//
-// A replica of release 4 knows nothing of this. Until RequireNames it is never ignored, and a process whose barrier it
-// has proposed names itself the holder.
 
 var errReplaced = errors.New("another process has taken this node's name; if the node was moved or its machine cloned, " +
 	"run only one of them")
@@ -32,12 +29,7 @@ type names struct {
 	// holdersDigest stands for holders, in any order.
 	holdersDigest uint64
 	heldSince     protocol.Basis // heldSince is the barrier with which this process last took its name.
-	areRequired   bool           // see RequireNames
 }
-
-// RequireNames makes the replica ignore processes of release 4. Once the upgrade is finished, only a machine that was
-// replaced can run one.
-func (n *names) RequireNames() { n.areRequired = true }
 
 // holderOf returns the holder of a name, which is zero if none is known.
 func (n *names) holderOf(name string) protocol.Holder {
@@ -49,10 +41,10 @@ func (n *names) holderOf(name string) protocol.Holder {
 	return protocol.Holder{}
 }
 
-// IsReplaced reports whether another process has taken the name of a trusted one. Release 4 gives the incarnation 0.
+// IsReplaced reports whether another process has taken the name of a trusted one.
 func (n *names) IsReplaced(name string, incarnation uint64) bool {
 	holder := n.holderOf(name).Incarnation
-	return holder != 0 && incarnation != 0 && holder != incarnation
+	return holder != 0 && holder != incarnation
 }
 
 // noteHolder keeps a holder, unless a later one is known.
@@ -93,13 +85,10 @@ func (r *Replica) addHolders(p *peer, envelope *protocol.Raft) *protocol.Raft {
 
 // takeHolders learns the holders in an envelope, and reports whether its sender counts. If not, the next envelope says why.
 func (r *Replica) takeHolders(from uint64, envelope *protocol.Raft) bool {
-	if r.areRequired && envelope.HoldersDigest == 0 {
-		return false
-	}
 	for _, holder := range envelope.Holders {
 		r.noteHolder(holder)
 	}
-	if envelope.Suspect || envelope.HoldersDigest == 0 || !r.IsReplaced(r.Members[from-1], envelope.Incarnation) {
+	if envelope.Suspect || !r.IsReplaced(r.Members[from-1], envelope.Incarnation) {
 		return true
 	}
 	r.peer(from).holdersDigest = 1 // that of no holders
@@ -111,7 +100,7 @@ func (r *Replica) takeHolders(from uint64, envelope *protocol.Raft) bool {
 func (r *Replica) giveName(id uint64, barrier EntryID) bool {
 	p, known := r.peer(id), r.holderOf(r.Members[id-1])
 	isHolder := known.Incarnation == p.incarnation
-	if mustName := id != r.id && p.holdersDigest != 0; mustName && !isHolder && p.succeeds != known.Incarnation {
+	if id != r.id && !isHolder && p.succeeds != known.Incarnation {
 		return false
 	}
 	if !isHolder && !known.Barrier.Before(protocol.Basis(barrier)) {

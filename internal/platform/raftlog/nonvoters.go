@@ -32,10 +32,10 @@ func (r *Replica) nonVotersConsent() bool {
 // be the only one left with entries of its term, so no leader may use the term again. A replica with an outdated
 // list cannot win, and keeps its term: it would refuse that peer a vote in a term that it has already reached.
 func (r *Replica) hearNonVoter(p *peer) {
-	if !r.isVoter(r.id) || r.Leader() != "" || !r.TooFewTrusted() || r.hasOutdatedList() {
+	if !r.isVoter(r.id) || r.Leader() != "" || !r.tooFewTrusted() || r.hasOutdatedList() {
 		return
 	}
-	r.AdvanceTerm(p.term)
+	r.advanceTerm(p.term)
 	if r.tally.kind == pb.MsgVoteResp && r.tally.grants[r.id-1] != nil {
 		r.step(r.tally.grants[r.id-1], !r.trusted)
 	}
@@ -47,16 +47,16 @@ func (r *Replica) hasOutdatedList() bool {
 	for i := range r.peers {
 		p := &r.peers[i]
 		isRival := p.incarnation != 0 && !r.isLost(p.silence) && p.votesByOwnList && p.listDigest != r.digest
-		if isRival && protocol.Basis(r.Last()).Before(protocol.Basis(p.durable)) {
+		if isRival && protocol.Basis(r.lastEntry()).Before(protocol.Basis(p.durable)) {
 			return true
 		}
 	}
 	return false
 }
 
-// MissingVoter returns a voter that no election can do without, and that the configuration no longer has, or "". There is
+// missingVoter returns a voter that no election can do without, and that the configuration no longer has, or "". There is
 // one if every disk has gone back to before that voter's removal.
-func (r *Replica) MissingVoter() (name string) {
+func (r *Replica) missingVoter() (name string) {
 	if r.trusted || r.Leader() != "" || r.hasOutdatedList() {
 		return ""
 	}

@@ -20,7 +20,7 @@ func TestALeaderIsOutbidExactlyBeyondTheTolerableDelayAndTwiceAnothers(t *testin
 
 func TestADamagedLeaderGivesUpNoGateway(t *testing.T) {
 	r := &Replica{Config: Config{TolerableDelay: 450 * time.Millisecond}}
-	r.SetReach(Reach{Delay: time.Millisecond, IsDamaged: true})
+	r.reach = Reach{Delay: time.Millisecond, IsDamaged: true}
 	for _, gateways := range []uint64{2, 10} {
 		damaged := offer{isFit: true, gateways: gateways, delay: r.damageDelay(true)}
 		damagedFollower := offer{isFit: true, gateways: gateways, delay: r.damageDelay(false)}

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
 
 // responseBytes is about the memory that one response takes while it waits for a write.
@@ -22,23 +24,23 @@ type pendingWrite struct {
 // that they can be applied as soon as any majority has them, with or without this replica's disk. Only votes and
 // acknowledgements wait for the fsync.
 func (r *Replica) persist(m *pb.Message) {
-	w := Write{Entries: m.Entries}
-	hardState := HardState{m.GetTerm(), m.GetVote()}
-	if m.Term != nil && hardState != r.store.hardState {
-		r.store.hardState = hardState
+	w := storage.Write{Entries: m.Entries}
+	hardState := storage.HardState{Term: m.GetTerm(), Vote: m.GetVote()}
+	if m.Term != nil && hardState != r.store.HardState {
+		r.store.HardState = hardState
 		w.HardState = &hardState
 	}
 	if m.Snapshot != nil {
-		r.applied = snapshotID(m.Snapshot)
-		r.store.reset(r.applied)
+		r.applied = storage.SnapshotID(m.Snapshot)
+		r.store.Reset(r.applied)
 		w.Adopt = true
 		w.Reset = r.applied.Index + 1
 		if !r.trusted {
 			r.barrierIndex = 0
 		}
 	}
-	r.store.append(m.Entries)
-	r.obey(r.store.lastList())
+	r.store.Append(m.Entries)
+	r.obey(r.store.LastList())
 	r.findOwnBarrier(m.Entries)
 	var responses, preVotes []addressed
 	for _, response := range m.Responses {
@@ -58,7 +60,7 @@ func (r *Replica) persist(m *pb.Message) {
 
 // write queues w at the host, and holds back responses until w and all earlier writes are durable. An empty w is not
 // queued, but its responses still wait for the earlier writes.
-func (r *Replica) write(w Write, responses []addressed) {
+func (r *Replica) write(w storage.Write, responses []addressed) {
 	changesDisk := w.HardState != nil || w.Reset > 0 || len(w.Entries) > 0
 	if !changesDisk && len(r.writes) == 0 {
 		r.respond(responses)
@@ -74,7 +76,7 @@ func (r *Replica) write(w Write, responses []addressed) {
 	}
 	bytes := len(responses) * responseBytes
 	for _, entry := range w.Entries {
-		bytes += sizeOf(entry)
+		bytes += storage.SizeOf(entry)
 	}
 	last := &r.writes[len(r.writes)-1]
 	last.responses = append(last.responses, responses...)
@@ -93,8 +95,8 @@ func countVotes(responses []addressed) (count int) {
 	return count
 }
 
-// Backlogged reports whether so much waits for the replica's disk that the replica should take no more entries.
-func (r *Replica) Backlogged() bool { return r.unsyncedBytes >= maxUnsyncedBytes }
+// isBacklogged reports whether so much waits for the replica's disk that the replica should take no more entries.
+func (r *Replica) isBacklogged() bool { return r.unsyncedBytes >= maxUnsyncedBytes }
 
 // Synced reports to the replica that its oldest count writes are durable.
 func (r *Replica) Synced(now time.Time, count int) {
@@ -111,12 +113,11 @@ func (r *Replica) Synced(now time.Time, count int) {
 	}
 }
 
-// Durable returns the last entry that is on the disk. The replica has acknowledged no later one.
-func (r *Replica) Durable() EntryID { return r.store.entryID(r.durableIndex()) }
+func (r *Replica) durableEntry() EntryID { return r.store.EntryID(r.durableIndex()) }
 
 // durableIndex returns the index up to which the disk agrees with the store.
 func (r *Replica) durableIndex() uint64 {
-	index := r.store.last()
+	index := r.store.Last()
 	for _, w := range r.writes {
 		if w.first > 0 {
 			index = min(index, w.first-1)

@@ -37,4 +37,37 @@ func (r *Replica) Current() bool {
 func (r *Replica) isNear(p *peer) bool { return p.durable.Index+maxLagEntries >= r.applied.Index }
 
 // canLead reports whether a leader may hand over to this replica.
-func (r *Replica) canLead() bool { return r.CaughtUp() && !r.behind() && !r.stopping && !r.unfit }
+func (r *Replica) canLead() bool {
+	return r.CaughtUp() && !r.behind() && !r.stopping && !r.advice.UnfitToLead
+}
+
+// maxUnwrittenEntries is how many committed entries a prompt follower's disk may lack. At twice as many, raft may stop
+// sending it entries.
+const maxUnwrittenEntries = inflightBytes / messageBytes / 2
+
+// A Contact says how a replica's peers are doing, as far as it hears.
+type Contact struct {
+	// Prompt names the followers that this leader hears, and that keep up with its log.
+	Prompt []string
+	// Unheard names the voters that have long been silent, and is never nil. Two followers need each other only once their
+	// leader is gone.
+	Unheard []string
+}
+
+// Contact returns the replica's present Contact.
+func (r *Replica) Contact() Contact {
+	c := Contact{Unheard: []string{}}
+	for i, name := range r.Members {
+		p := &r.peers[i]
+		if name == r.Self {
+			continue
+		}
+		if p.canLead && p.silence < r.ElectionTimeout && p.durable.Index+maxUnwrittenEntries >= r.applied.Index {
+			c.Prompt = append(c.Prompt, name)
+		}
+		if r.isVoter(uint64(i+1)) && p.silence >= longSilence && r.isLost(p.silence) {
+			c.Unheard = append(c.Unheard, name)
+		}
+	}
+	return c
+}

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -13,7 +12,11 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
+
+// An EntryID identifies an entry of the log by its index and term.
+type EntryID = storage.EntryID
 
 // A StateMachine is the state that a log replicates.
 type StateMachine interface {
@@ -32,16 +35,15 @@ type StateMachine interface {
 type Host interface {
 	protocol.Sender
 	// Write queues w behind earlier writes, and calls Replica.Synced when w is durable.
-	Write(w Write)
+	Write(w storage.Write)
 	// ReadEntries reads about maxBytes of the durable entries from first to last, and passes them to done on the
 	// replica's goroutine. It passes no entries if the first has been pruned, or cannot be read.
 	ReadEntries(first, last uint64, maxBytes int, done func([]*pb.Entry))
-	// SaveCheckpoint stores a checkpoint, prunes the log behind the checkpoint, and calls Replica.Saved. With
-	// keepMore it keeps more of the log than usual, for a follower that is catching up.
-	SaveCheckpoint(at EntryID, save checkpoint.Saver, keepMore bool)
-	// FetchCheckpoint stores another replica's checkpoint beside the replica's own, passes it to
-	// Replica.RestoreFetched, and calls Replica.Fetched.
-	FetchCheckpoint(from string)
+	// SaveCheckpoint stores a checkpoint, prunes the log behind it, and passes the first entry that remains to done on the
+	// replica's goroutine. With keepMore it keeps more of the log than usual, for a follower that is catching up.
+	SaveCheckpoint(at EntryID, save checkpoint.Saver, keepMore bool, done func(logFirst uint64))
+	// FetchCheckpoint stores another replica's checkpoint beside the replica's own.
+	FetchCheckpoint(Fetch)
 	// CancelStalledFetch makes the running FetchCheckpoint fail, unless data has arrived within the given time.
 	CancelStalledFetch(within time.Duration)
 	// DiscardFetched removes the fetched checkpoint. A fetched checkpoint is either discarded, or adopted by a Write.
@@ -50,6 +52,16 @@ type Host interface {
 	Wake()
 	// Fail stops the replica permanently.
 	Fail(err error)
+}
+
+// A Fetch is a replica's request for another replica's checkpoint.
+type Fetch struct {
+	From string
+	// Restore decodes the checkpoint. Any goroutine may call it.
+	Restore func(*checkpoint.Reader) (install func(), err error)
+	// Done takes the result of Restore on the replica's goroutine, once the checkpoint is durable. install is nil if the
+	// transfer has failed.
+	Done func(now time.Time, at EntryID, install func())
 }
 
 // Config describes one replica.
@@ -106,9 +118,11 @@ type Replica struct {
 	host    Host
 	machine StateMachine
 	raft    *raft.RawNode
-	store   *store
+	store   *storage.Memory
 	random  *rand.Rand
 	now     time.Time // now is the latest time that the caller has passed in.
+
+	advice Advice // advice is the last that Advise was given.
 
 	membership
 	trust
@@ -125,7 +139,7 @@ type Replica struct {
 }
 
 // New starts a replica from what its disk holds. The caller must already have restored machine to stored.Checkpoint.
-func New(now time.Time, c Config, stored Stored, host Host, machine StateMachine) (*Replica, error) {
+func New(now time.Time, c Config, stored storage.Stored, host Host, machine StateMachine) (*Replica, error) {
 	r := &Replica{
 		Config:  c,
 		host:    host,
@@ -144,11 +158,11 @@ func New(now time.Time, c Config, stored Stored, host Host, machine StateMachine
 
 	var continues bool
 	var err error
-	if r.store, continues, err = openStore(c.Members, stored); err != nil {
+	if r.store, continues, err = storage.Load(c.Members, stored); err != nil {
 		return nil, err
 	}
 	if !continues {
-		r.write(Write{Reset: stored.Checkpoint.Index + 1}, nil)
+		r.write(storage.Write{Reset: stored.Checkpoint.Index + 1}, nil)
 	}
 	config := raftConfig(r.id, r.store)
 	config.Applied = stored.Checkpoint.Index
@@ -158,15 +172,15 @@ func New(now time.Time, c Config, stored Stored, host Host, machine StateMachine
 		return nil, err
 	}
 	r.configured = c.Members
-	r.obey(r.store.lastList())
+	r.obey(r.store.LastList())
 	r.resetElectionTimer(0)
 	return r, nil
 }
 
 // raftConfig returns raft's settings. contract_test.go tests the departures in doc.go with these same settings.
-func raftConfig(id uint64, storage raft.Storage) *raft.Config {
+func raftConfig(id uint64, store raft.Storage) *raft.Config {
 	return &raft.Config{
-		ID: id, Storage: storage,
+		ID: id, Storage: store,
 		HeartbeatTick: 1, ElectionTick: heartbeatsPerElection, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: messageBytes, MaxInflightMsgs: 256, MaxInflightBytes: inflightBytes,
@@ -210,22 +224,38 @@ func (r *Replica) Leader() string {
 //  3. It is Current while it also keeps up with a leader. Only this stage can be lost again without a restart.
 func (r *Replica) CaughtUp() bool { return r.trusted && r.applied.Index >= r.barrierIndex }
 
-// Applied returns the last entry that was applied or, within StateMachine.Apply, the entry that is being applied.
-func (r *Replica) Applied() EntryID { return r.applied }
+// A Position says how far a replica's log, disk and state machine have come. Of two logs, the better one ends in the later
+// term or, if the terms are equal, at the higher index.
+type Position struct {
+	// Applied is the last entry that was applied or, within StateMachine.Apply, the entry that is being applied.
+	Applied EntryID
+	// Durable is the last entry that is on the disk. The replica has acknowledged no later one.
+	Durable EntryID
+	// Last is the last entry of the log.
+	Last EntryID
+	// Pending counts the entries of the log that the state machine has not seen.
+	Pending int
+	// Backlogged says that so much waits for the disk that the replica should take no more entries.
+	Backlogged bool
+}
 
-// Last returns the last entry of the log. Of two logs, the better one ends in the later term or, if the terms are
-// equal, at the higher index.
-func (r *Replica) Last() EntryID { return r.store.entryID(r.store.last()) }
+// Position returns the replica's present Position.
+func (r *Replica) Position() Position {
+	last := r.lastEntry()
+	return Position{
+		Applied: r.applied, Durable: r.durableEntry(), Last: last,
+		Pending: int(last.Index - r.applied.Index), Backlogged: r.isBacklogged(),
+	}
+}
 
-// Pending returns how many entries of the log the state machine has not seen.
-func (r *Replica) Pending() int { return int(r.store.last() - r.applied.Index) }
+func (r *Replica) lastEntry() EntryID { return r.store.EntryID(r.store.Last()) }
 
 // Unapplied yields the proposals in the log that the state machine has not seen, whether or not they are committed.
 func (r *Replica) Unapplied() iter.Seq2[EntryID, []byte] {
 	return func(yield func(EntryID, []byte) bool) {
-		for _, entry := range r.store.entries[r.applied.Index+1-r.store.first:] {
+		for _, entry := range r.store.From(r.applied.Index + 1) {
 			at := EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()}
-			if isProposal(entry) && !yield(at, ProposalOf(entry.Data)) {
+			if storage.IsProposal(entry) && !yield(at, storage.ProposalOf(entry.Data)) {
 				return
 			}
 		}
@@ -237,10 +267,10 @@ func (r *Replica) Abort(err error) { r.host.Fail(err) }
 
 // Propose appends a copy of data to the log if this replica leads, and reports whether it did. If the replica remains
 // the leader in this term, the state machine will see the entry; otherwise the entry may or may not be committed. The
-// caller must keep Pending bounded, and should wait while Backlogged is true. Propose may overwrite one byte of the
+// caller must keep Position.Pending bounded, and should wait while Backlogged is set. Propose may overwrite one byte of the
 // spare capacity of data.
 func (r *Replica) Propose(data []byte) bool {
-	ok := r.Leading() && r.raft.Propose(append(data, proposalEntry)) == nil
+	ok := r.Leading() && r.raft.Propose(storage.EncodeProposal(data)) == nil
 	r.processReady()
 	return ok
 }
@@ -265,7 +295,7 @@ func (r *Replica) Flush(now time.Time) {
 	if len(r.toApply) > 0 {
 		r.host.Wake()
 	}
-	r.store.evict(min(r.applied.Index, r.durableIndex()), r.MemoryBytes)
+	r.store.Evict(min(r.applied.Index, r.durableIndex()), r.MemoryBytes)
 	r.advanceCheckpoints()
 }
 
@@ -276,32 +306,17 @@ func (r *Replica) stepRaft(m *pb.Message) {
 	}
 }
 
-// The last byte of an entry's data gives the entry's kind. The entries that raft itself appends have no data.
-const (
-	proposalEntry byte = iota // A proposalEntry holds data for the state machine.
-	barrierEntry              // A barrierEntry is a recovery barrier; see trust.go.
-	listEntry                 // A listEntry holds the list of replicas; see members.go.
-)
-
-// isProposal reports whether an entry is for the state machine.
-func isProposal(entry *pb.Entry) bool {
-	return len(entry.Data) > 0 && entry.Data[len(entry.Data)-1] == proposalEntry
-}
-
-// ProposalOf returns the data that was proposed, given the data that the log stores for the entry.
-func ProposalOf(stored []byte) []byte { return slices.Clip(stored[:len(stored)-1]) }
-
 // apply passes one committed entry to the state machine or, if the entry is a recovery barrier, to the trust logic.
 func (r *Replica) apply(entry *pb.Entry) {
 	if entry.GetIndex() <= r.applied.Index { // A fetched checkpoint already includes the entry.
 		return
 	}
 	r.applied = EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()}
-	r.noteGrowth(sizeOf(entry))
-	if incarnation, ok := decodeBarrier(entry); ok {
+	r.noteGrowth(storage.SizeOf(entry))
+	if incarnation, ok := storage.DecodeBarrier(entry); ok {
 		r.barrierCommitted(incarnation, entry.GetTerm())
-	} else if isProposal(entry) {
-		r.machine.Apply(r.applied, ProposalOf(entry.Data))
+	} else if storage.IsProposal(entry) {
+		r.machine.Apply(r.applied, storage.ProposalOf(entry.Data))
 	}
 }
 

@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"encoding/binary"
 	"log/slog"
 	"testing"
 	"time"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
 
 // A nullHost is a Host and a StateMachine that keep nothing, and only count writes. Several replicas together are
@@ -21,12 +21,12 @@ type nullHost struct {
 	writes int
 }
 
-func (s *nullHost) Write(Write)          { s.writes++ }
-func (*nullHost) Send(string, any)       {}
-func (*nullHost) Fail(error)             {}
-func (*nullHost) FetchCheckpoint(string) {}
-func (*nullHost) Wake()                  {}
-func (*nullHost) Apply(EntryID, []byte)  {}
+func (s *nullHost) Write(storage.Write) { s.writes++ }
+func (*nullHost) Send(string, any)      {}
+func (*nullHost) Fail(error)            {}
+func (*nullHost) FetchCheckpoint(Fetch) {}
+func (*nullHost) Wake()                 {}
+func (*nullHost) Apply(EntryID, []byte) {}
 
 func (*nullHost) Checkpoint() (EntryID, checkpoint.Saver) { return EntryID{}, nil }
 
@@ -46,11 +46,11 @@ func TestAFollowerIsNotCurrentUntilItNearsTheLeadersCommit(t *testing.T) {
 	const commit = 4 * maxLagEntries
 	now, host := time.Unix(0, 0), new(nullHost)
 	c := testConfig("follower", []string{"leader", "follower", "other"}, 1<<30)
-	r, err := New(now, c, Stored{First: 1, Next: 1}, host, host)
+	r, err := New(now, c, storage.Stored{First: 1, Next: 1}, host, host)
 	if err != nil {
 		t.Fatal(err)
 	}
-	entry := protocol.Entry{Term: 1, Data: append(binary.BigEndian.AppendUint64(nil, r.incarnation), barrierEntry)}
+	entry := protocol.Entry{Term: 1, Data: storage.EncodeBarrier(r.incarnation)}
 	for last := range uint64(commit) {
 		message, err := proto.Marshal(&pb.Message{
 			Type: pb.MsgApp.Enum(), From: new(uint64(1)), To: &r.id, Term: &entry.Term,
@@ -67,7 +67,7 @@ func TestAFollowerIsNotCurrentUntilItNearsTheLeadersCommit(t *testing.T) {
 		r.Synced(now, host.writes)
 		r.Flush(now)
 		host.writes = 0
-		entry.Data = []byte{proposalEntry}
+		entry.Data = storage.EncodeProposal(nil)
 		if near := last+1+maxLagEntries >= commit; !r.CaughtUp() || r.Current() != near {
 			t.Fatalf("with %d of %d entries, caught up is %v and current is %v",
 				last+1, commit, r.CaughtUp(), r.Current())
@@ -80,7 +80,7 @@ func TestAFollowerIsNotCurrentUntilItNearsTheLeadersCommit(t *testing.T) {
 func TestALeaderProposesANewBarrierAfterASuspectPeerInstallsACheckpoint(t *testing.T) {
 	now, host := time.Unix(0, 0), new(nullHost)
 	c := testConfig("leader", []string{"leader", "suspect", "other"}, 1<<30)
-	r, err := New(now, c, Stored{First: 1, Next: 1}, host, host)
+	r, err := New(now, c, storage.Stored{First: 1, Next: 1}, host, host)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -92,7 +92,7 @@ func TestALeaderProposesANewBarrierAfterASuspectPeerInstallsACheckpoint(t *testi
 		}
 	}
 	answer := func(from uint64, kind pb.MessageType) {
-		m := &pb.Message{Type: &kind, From: &from, To: &r.id, Term: new(uint64(1)), Index: new(r.Last().Index)}
+		m := &pb.Message{Type: &kind, From: &from, To: &r.id, Term: new(uint64(1)), Index: new(r.Position().Last.Index)}
 		message, err := proto.Marshal(m)
 		if err != nil {
 			t.Fatal(err)
@@ -113,18 +113,18 @@ func TestALeaderProposesANewBarrierAfterASuspectPeerInstallsACheckpoint(t *testi
 		answer(3, kind)
 	}
 	answer(3, pb.MsgAppResp)
-	if !r.Leading() || r.Pending() != 0 {
-		t.Fatalf("leading is %v with %d entries pending, want the first barriers applied", r.Leading(), r.Pending())
+	if !r.Leading() || r.Position().Pending != 0 {
+		t.Fatalf("leading is %v with %d entries pending, want the first barriers applied", r.Leading(), r.Position().Pending)
 	}
 
-	at := r.Applied()
+	at := r.Position().Applied
 	r.Receive(now, "suspect", &protocol.Raft{Incarnation: 2, Suspect: true, Installed: at.Index})
 	settle()
-	after, err := r.store.Entries(at.Index+1, r.Last().Index+1, messageBytes)
+	after, err := r.store.Entries(at.Index+1, r.Position().Last.Index+1, messageBytes)
 	if err != nil || len(after) != 1 {
 		t.Fatalf("%d entries follow the checkpoint, want one barrier; error: %v", len(after), err)
 	}
-	if incarnation, _ := decodeBarrier(after[0]); incarnation != 2 {
+	if incarnation, _ := storage.DecodeBarrier(after[0]); incarnation != 2 {
 		t.Fatalf("the barrier is for incarnation %d, want the suspect peer's", incarnation)
 	}
 }

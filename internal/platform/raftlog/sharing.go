@@ -1,46 +1,26 @@
 package raftlog
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
 
 // This file has what a state machine needs whose leader leaves work to its followers.
 
-// maxUnwrittenEntries is how many committed entries a prompt follower's disk may lack. At twice as many, raft may stop
-// sending it entries.
-const maxUnwrittenEntries = inflightBytes / messageBytes / 2
-
-// PromptFollowers returns the followers that this leader hears, and that keep up with its log.
-func (r *Replica) PromptFollowers() (names []string) {
-	for i, name := range r.Members {
-		p := &r.peers[i]
-		if name != r.Self && p.canLead && p.silence < r.ElectionTimeout && p.durable.Index+maxUnwrittenEntries >= r.applied.Index {
-			names = append(names, name)
-		}
-	}
-	return names
-}
-
-// Patience returns how long a leader waits for work that it has left to a follower, on a calm network.
-func (r *Replica) Patience() time.Duration {
-	return r.heartbeatInterval() + min(2*r.roundTrip, r.ElectionTimeout/4)
-}
-
 // holds reports whether the log has that very entry.
 func (r *Replica) holds(at EntryID) bool {
 	r.processReady() // Raft may have entries that the store has not received yet.
-	return r.store.holds(at)
+	return r.store.Holds(at)
 }
 
 // Proposal returns what was proposed as an entry, or nil unless the replica has that entry in memory.
 func (r *Replica) Proposal(at EntryID) []byte {
-	if !r.holds(at) || at.Index < r.store.first || !isProposal(r.store.entries[at.Index-r.store.first]) {
+	if !r.holds(at) || at.Index < r.store.First() || !storage.IsProposal(r.store.From(at.Index)[0]) {
 		return nil
 	}
-	return ProposalOf(r.store.entries[at.Index-r.store.first].Data)
+	return storage.ProposalOf(r.store.From(at.Index)[0].Data)
 }
 
 // ownHeartbeat is the context of a heartbeat that a follower has made itself, and whose response is not sent.

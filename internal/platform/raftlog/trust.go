@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -10,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
 
 // errOtherHistory stops a replica whose leader would replace entries that the replica knows to be committed.
@@ -35,7 +35,7 @@ var errOtherHistory = errors.New("this disk holds a history that the other repli
 //
 // Even the best log may lack committed entries. Its winner would write entries of a new term, and so make that log
 // better than a newer disk that turns up later. The state machine can therefore hold up such an election, with
-// SetLogInDoubt, for as long as it has reason to fear a loss.
+// Advice.LogInDoubt, for as long as it has reason to fear a loss.
 //
 // An old disk also has an old list of voters. So a unanimous election needs, beside the votes of the candidate's list,
 // word from every other configured replica that it knows no later list in which it votes (nonvoters.go).
@@ -43,9 +43,7 @@ type trust struct {
 	incarnation  uint64    // incarnation identifies this start of the replica, and is never 0.
 	trusted      bool      // trusted is set once the steps above are done, and is never cleared.
 	barrierIndex uint64    // barrierIndex is the index of this incarnation's barrier, or 0 if the log lacks it.
-	logInDoubt   bool      // logInDoubt is set by SetLogInDoubt.
-	stateInDoubt bool      // stateInDoubt is set by SetStateInDoubt.
-	watermark    uint64    // watermark is described at Watermark.
+	watermark    uint64    // watermark is described at Trust.Watermark.
 	peers        []peer    // peers is indexed by raft ID minus one, and includes this replica.
 	tally        voteTally // tally collects the votes of this replica's current campaign.
 }
@@ -106,12 +104,45 @@ type voteTally struct {
 
 func (r *Replica) peer(id uint64) *peer { return &r.peers[id-1] }
 
-// Barrier returns the index of this replica's recovery barrier, which is valid once the replica is trusted. Every entry
-// that was committed before the replica started has a lower index.
-func (r *Replica) Barrier() (index uint64, trusted bool) { return r.barrierIndex, r.trusted }
+// A Trust says whether a replica counts toward a majority, and what holds up an election.
+type Trust struct {
+	// Incarnation is the random number that identifies this start of the replica.
+	Incarnation uint64
+	// IsTrusted says that the replica counts. Barrier is then the index of its recovery barrier, and every entry that was
+	// committed before the replica started has a lower index.
+	IsTrusted bool
+	Barrier   uint64
 
-// TooFewTrusted reports whether so many voters are known to be suspect that only a unanimous election can succeed.
-func (r *Replica) TooFewTrusted() bool {
+	// TooFewTrusted says that so many voters are known to be suspect that only a unanimous election can succeed.
+	TooFewTrusted bool
+	// DelayedByDoubt says that every replica has voted for this one, so that only Advice.LogInDoubt keeps it from winning.
+	// This replica then has the best log.
+	DelayedByDoubt bool
+	// Incarnations stands for the incarnations of all voters, and is 0 unless this replica is one of them and has heard
+	// from all lately. For as long as it stays the same, no voter has forgotten anything.
+	Incarnations uint64
+	// MissingVoter is a voter that no election can do without, and that the configuration no longer has, or "". There is
+	// one if every disk has gone back to before that voter's removal.
+	MissingVoter string
+
+	// Watermark is the highest number that any replica is known to have given to RaiseWatermark. Every envelope carries
+	// the number, so a restarted replica has the leader's before it is trusted. The number is on no disk, and is
+	// forgotten when all replicas are down at once.
+	Watermark uint64
+}
+
+// Trust returns the replica's present Trust.
+func (r *Replica) Trust() Trust {
+	return Trust{
+		Incarnation: r.incarnation, IsTrusted: r.trusted, Barrier: r.barrierIndex,
+		TooFewTrusted: r.tooFewTrusted(), DelayedByDoubt: r.tally.delayed,
+		Incarnations: r.allIncarnations(), MissingVoter: r.missingVoter(),
+		Watermark: r.watermark,
+	}
+}
+
+// tooFewTrusted reports whether so many voters are known to be suspect that only a unanimous election can succeed.
+func (r *Replica) tooFewTrusted() bool {
 	suspects := 0
 	for i := range r.peers {
 		isSelf := uint64(i+1) == r.id
@@ -120,7 +151,7 @@ func (r *Replica) TooFewTrusted() bool {
 			suspects++
 		}
 	}
-	return len(r.list.Voters)-suspects < r.Majority()
+	return len(r.list.Voters)-suspects < r.list.Majority()
 }
 
 // hearsTrustedMajority reports whether this replica is trusted, and forms a majority with the trusted peers that it
@@ -133,19 +164,12 @@ func (r *Replica) hearsTrustedMajority() bool {
 			heard++
 		}
 	}
-	return r.trusted && r.isVoter(r.id) && heard >= r.Majority()
+	return r.trusted && r.isVoter(r.id) && heard >= r.list.Majority()
 }
 
-// DelayedByDoubt reports whether every replica has voted for this one, so that only SetLogInDoubt keeps it from
-// winning. This replica then has the best log.
-func (r *Replica) DelayedByDoubt() bool { return r.tally.delayed }
-
-// Incarnation returns the random number that identifies this start of the replica.
-func (r *Replica) Incarnation() uint64 { return r.incarnation }
-
-// Incarnations returns a number that stands for the incarnations of all voters, or 0 unless this replica is one of them
+// allIncarnations returns a number that stands for the incarnations of all voters, or 0 unless this replica is one of them
 // and has heard from all lately. For as long as it stays the same, no voter has forgotten anything.
-func (r *Replica) Incarnations() uint64 {
+func (r *Replica) allIncarnations() uint64 {
 	if !r.isVoter(r.id) || r.hasOutdatedList() {
 		return 0
 	}
@@ -163,8 +187,8 @@ func (r *Replica) Incarnations() uint64 {
 	return all | 1
 }
 
-// AdvanceTerm raises the replica's term to at least term. A candidate gives up its campaign, and begins another.
-func (r *Replica) AdvanceTerm(term uint64) {
+// advanceTerm raises the replica's term to at least term. A candidate gives up its campaign, and begins another.
+func (r *Replica) advanceTerm(term uint64) {
 	if term <= r.Term() {
 		return
 	}
@@ -178,24 +202,6 @@ func (r *Replica) AdvanceTerm(term uint64) {
 	r.stepRaft(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &r.id, To: &r.id, Term: &term})
 }
 
-// SetLogInDoubt says whether this replica's log may lack committed entries, as far as the state machine can tell from
-// outside the log. While it may, the replica wins no election that needs the votes of suspect replicas.
-func (r *Replica) SetLogInDoubt(inDoubt bool) {
-	r.logInDoubt = inDoubt
-	if r.tally.delayed && !inDoubt {
-		r.step(r.tally.grants[r.id-1], !r.trusted)
-	}
-}
-
-// SetStateInDoubt says whether the state machine has yet to find that its state is of the leader's history, which raft
-// cannot tell if two histories have used the same terms. Until it has, a suspect replica stays suspect.
-func (r *Replica) SetStateInDoubt(inDoubt bool) { r.stateInDoubt = inDoubt }
-
-// Watermark returns the highest number that any replica is known to have given to RaiseWatermark. Every envelope
-// carries the number, so a restarted replica has the leader's before it is trusted. The number is on no disk, and is
-// forgotten when all replicas are down at once.
-func (r *Replica) Watermark() uint64 { return r.watermark }
-
 // RaiseWatermark lets the state machine keep what it has learned from outside the log across restarts of a minority.
 func (r *Replica) RaiseWatermark(to uint64) { r.watermark = max(r.watermark, to) }
 
@@ -208,7 +214,7 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 		*p = peer{incarnation: envelope.Incarnation, suspect: true, holdersDigest: envelope.HoldersDigest, succeeds: envelope.Succeeds}
 		r.tally = voteTally{}
 		if r.raft.BasicStatus().RaftState == raft.StateLeader {
-			forgetProgress(r.raft, r.store.members, id)
+			forgetProgress(r.raft, r.store.Members, id)
 			r.processReady()
 		}
 	}
@@ -272,7 +278,7 @@ func (r *Replica) countVote(m *pb.Message, suspect bool) []*pb.Message {
 	tally.grants[m.GetFrom()-1] = m
 	granted := slices.DeleteFunc(slices.Clone(tally.grants), func(m *pb.Message) bool { return !r.isVoter(m.GetFrom()) })
 	unanimous := len(granted) == len(r.list.Voters) && r.nonVotersConsent()
-	tally.delayed = unanimous && r.logInDoubt && r.TooFewTrusted()
+	tally.delayed = unanimous && r.advice.LogInDoubt && r.tooFewTrusted()
 	if !unanimous || tally.delayed {
 		voterCounts := m.GetFrom() == r.id || !r.peer(m.GetFrom()).suspect
 		if suspect || !voterCounts || !r.trusted {
@@ -319,26 +325,15 @@ func (r *Replica) proposeBarriers() {
 		p := &r.peers[i]
 		// A replica that installs a checkpoint never sees a barrier inside that checkpoint, and needs a new one.
 		hasBarrier := p.barrier.Term == s.GetTerm() && p.barrier.Index > p.installed
-		next := EntryID{Index: r.store.last() + 1, Term: s.GetTerm()}
+		next := EntryID{Index: r.store.Last() + 1, Term: s.GetTerm()}
 		if p.incarnation == 0 || !p.suspect || hasBarrier || !r.giveName(uint64(i+1), next) {
 			continue
 		}
-		data := append(binary.BigEndian.AppendUint64(nil, p.incarnation), barrierEntry)
+		data := storage.EncodeBarrier(p.incarnation)
 		if err := r.raft.Propose(data); err == nil {
 			p.barrier = next
 		}
 	}
-}
-
-// incarnationBytes is the size of the incarnation in a recovery barrier. The entry's kind follows, in one byte.
-const incarnationBytes = 8
-
-// decodeBarrier returns the incarnation in a recovery barrier. ok is false for any other entry.
-func decodeBarrier(entry *pb.Entry) (incarnation uint64, ok bool) {
-	if len(entry.Data) != incarnationBytes+1 || entry.Data[incarnationBytes] != barrierEntry {
-		return 0, false
-	}
-	return binary.BigEndian.Uint64(entry.Data), true
 }
 
 // barrierCommitted lets the leader of term replicate to the peer with the given incarnation.
@@ -360,7 +355,7 @@ func (r *Replica) findOwnBarrier(entries []*pb.Entry) {
 		r.barrierIndex = 0 // The new entries overwrite the barrier.
 	}
 	for _, entry := range entries {
-		incarnation, ok := decodeBarrier(entry)
+		incarnation, ok := storage.DecodeBarrier(entry)
 		at := protocol.Basis{Index: entry.GetIndex(), Term: entry.GetTerm()}
 		if ok && incarnation == r.incarnation && r.barrierIndex == 0 && r.holdsNameAt(at) {
 			r.barrierIndex = entry.GetIndex()
@@ -370,7 +365,7 @@ func (r *Replica) findOwnBarrier(entries []*pb.Entry) {
 
 // checkTrust makes the replica trusted once its barrier is both committed and on its own disk.
 func (r *Replica) checkTrust() {
-	if r.trusted || r.barrierIndex == 0 || r.stateInDoubt {
+	if r.trusted || r.barrierIndex == 0 || r.advice.StateInDoubt {
 		return
 	}
 	committed := r.raft.BasicStatus().GetCommit() >= r.barrierIndex

@@ -112,7 +112,7 @@ func TestASealWaitsOnlyForAFailoverAndAtMostForTheGracePeriod(t *testing.T) {
 		}, 8000, 10_200},
 		"a follower is cut off from a leader that serves": {func(s story) {
 			sequencers := s.nodesOf(config.Sequencer)
-			for s.do("send alice chains=(ferrow)"); s.sequencers[1].log.Pending() == 0; {
+			for s.do("send alice chains=(ferrow)"); s.sequencers[1].log.Position().Pending == 0; {
 				s.step()
 			}
 			s.disconnect(sequencers[1:2], sequencers, 8000)

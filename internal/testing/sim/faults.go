@@ -209,7 +209,7 @@ func (w *world) skewClock(n *node, lasts millis) {
 // handOver asks the leader of a node's log to hand over. The leader may refuse.
 func (w *world) handOver(n *node, _ millis) {
 	if leader := w.leader(n.Role); leader != nil {
-		leader.after(1, func() { _ = leader.log.HandOver("") })
+		leader.after(1, func() { _ = leader.log.HandOver("", 0) })
 	}
 }
 

@@ -169,7 +169,7 @@ func (j *judge) stored(r *replica, p raftlog.EntryID) {
 
 // durable checks Durable (G5) for the last entry that a replica applied. does is the verb for the violation's message.
 func (j *judge) durable(r *replica, does string) {
-	p := r.log.Applied()
+	p := r.log.Position().Applied
 	if disks := bits.OnesCount64(j.holders[logEntryKey{r.Role, p}]); 2*disks < len(r.log.Members) {
 		j.violate(Durable, "%s %s entry %v, which is on %d disks", r.Name, does, p, disks)
 	}
@@ -188,7 +188,7 @@ func (j *judge) step() {
 
 // applied checks Durable (G5) and OneLog (G4, G23) for the last entry that a replica applied.
 func (j *judge) applied(r *replica) {
-	p := r.log.Applied()
+	p := r.log.Position().Applied
 	if p == r.lastChecked || p.Index == 0 {
 		return
 	}

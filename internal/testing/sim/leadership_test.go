@@ -120,7 +120,7 @@ func TestTheTimeoutFollowsPausesThatGrowAndComesBack(t *testing.T) {
 	s := newStory(t)
 	s.runFor(3000)
 	leader, follower := s.sequencers[0], s.sequencers[1]
-	term, usual := leader.log.Term(), follower.log.FailoverTime()
+	term, usual := leader.log.Term(), follower.log.Timing().FailoverTime
 	for _, pause := range []millis{60, 70, 100, 150, 250, 300, 300} {
 		s.pause(leader.node, pause)
 		s.runFor(pause + 50)
@@ -128,7 +128,7 @@ func TestTheTimeoutFollowsPausesThatGrowAndComesBack(t *testing.T) {
 	if !leader.log.LeadsIn(term) {
 		t.Fatal("the pauses have caused an election")
 	}
-	if longest := follower.log.FailoverTime(); longest < 2*usual || longest > 500*time.Millisecond {
+	if longest := follower.log.Timing().FailoverTime; longest < 2*usual || longest > 500*time.Millisecond {
 		t.Errorf("a failover would take %v, against %v before", longest, usual)
 	}
 	s.runFor(3000)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
@@ -68,7 +69,7 @@ func plantEarlySync(r *replica) {
 	}
 }
 
-func (h earlySyncHost) Write(w raftlog.Write) {
+func (h earlySyncHost) Write(w storage.Write) {
 	h.replica.Write(w)
 	h.after(1, func() { h.log.Synced(h.clock(), 1) })
 }

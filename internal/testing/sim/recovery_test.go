@@ -429,7 +429,7 @@ func TestASuccessorWhoseLinksFromTheGatewaysLagHandsOver(t *testing.T) {
 	}
 	s.runFor(7000)
 	term := leader.log.Term()
-	leader.after(1, func() { _ = leader.log.HandOver(successor.Name) })
+	leader.after(1, func() { _ = leader.log.HandOver(successor.Name, 0) })
 	s.runFor(450)
 	if leader.log.Term() == term {
 		t.Fatal("the successor never led")
@@ -732,7 +732,7 @@ func TestALaggingGatewayUndoesNoHandOver(t *testing.T) {
 	t.Parallel()
 	s := newStoryWithALaggingGateway(t)
 	leader, successor := s.sequencers[0], s.sequencers[1]
-	leader.after(1, func() { _ = leader.log.HandOver(successor.Name) })
+	leader.after(1, func() { _ = leader.log.HandOver(successor.Name, 0) })
 	s.runFor(1000)
 	if s.leader(config.Sequencer) != successor.replica {
 		t.Error("the hand-over did not last")
@@ -772,7 +772,7 @@ func TestALeaderDoesNotHandOverToAFollowerWithAStaleSettlementStatus(t *testing.
 		peer.filterMessage = withoutRelayedStatus
 	}
 	s.runFor(4000)
-	if err := s.sequencers[0].log.HandOver(follower.Name); err == nil {
+	if err := s.sequencers[0].log.HandOver(follower.Name, 0); err == nil {
 		t.Fatal("the leader hands over to a follower that would refuse every request")
 	}
 }
@@ -800,7 +800,7 @@ func TestFollowersThatAreCutOffFromEachOtherSaySo(t *testing.T) {
 	s.disconnect(sequencers[1:2], sequencers[2:], 5000)
 	for _, want := range []string{"[] [sequencer-3] [sequencer-2]", "[] [] []"} {
 		s.runFor(4000)
-		got := fmt.Sprint(s.sequencers[0].log.Unheard(), s.sequencers[1].log.Unheard(), s.sequencers[2].log.Unheard())
+		got := fmt.Sprint(s.sequencers[0].log.Contact().Unheard, s.sequencers[1].log.Contact().Unheard, s.sequencers[2].log.Contact().Unheard)
 		if got != want {
 			t.Errorf("the sequencers do not hear %s, want %s", got, want)
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint/memlog"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
 )
 
@@ -25,7 +26,7 @@ type replica struct {
 	disk logDisk
 	log  *raftlog.Replica
 	// queue holds the writes that are not durable yet. While there are any, an fsync is under way.
-	queue []raftlog.Write
+	queue []storage.Write
 	// failsOnce makes the next fsync fail. full counts the faults that make every fsync fail.
 	failsOnce bool
 	full      int
@@ -58,7 +59,7 @@ type wiring struct {
 
 // A logDisk is what would survive a power cut.
 type logDisk struct {
-	hardState raftlog.HardState
+	hardState storage.HardState
 	// first is the index of entries[0].
 	first   uint64
 	entries []*pb.Entry
@@ -105,7 +106,7 @@ func (r *replica) open(election, tolerableDelay time.Duration, machine raftlog.S
 		MemoryBytes:     pick(r.random, 60, 1<<10, 16<<10),
 		ApplyBytes:      r.applyBytes,
 	}
-	stored := raftlog.Stored{HardState: d.hardState, Checkpoint: saved.At, First: d.first, Next: d.next(), Read: r.read}
+	stored := storage.Stored{HardState: d.hardState, Checkpoint: saved.At, First: d.first, Next: d.next(), Read: r.read}
 	r.log = must(raftlog.New(r.clock(), c, stored, r.host, r.machine))
 	r.lastChecked = saved.At
 }
@@ -121,7 +122,7 @@ func (m observedMachine) Apply(at raftlog.EntryID, data []byte) {
 	m.StateMachine.Apply(at, data)
 }
 
-func (r *replica) Write(w raftlog.Write) {
+func (r *replica) Write(w storage.Write) {
 	r.queue = append(r.queue, w)
 	if len(r.queue) == 1 {
 		r.sync()
@@ -145,7 +146,7 @@ func (r *replica) sync() {
 }
 
 // persist carries out writes, but stops after the given number of steps, because a crash can fall between any two.
-func (r *replica) persist(writes []raftlog.Write, steps int) {
+func (r *replica) persist(writes []storage.Write, steps int) {
 	d := &r.disk
 	step := func() bool {
 		steps--
@@ -215,7 +216,7 @@ func (r *replica) ReadEntries(first, last uint64, maxBytes int, done func([]*pb.
 }
 
 // SaveCheckpoint writes a checkpoint after a random delay, and prunes the log behind it.
-func (r *replica) SaveCheckpoint(at raftlog.EntryID, save checkpoint.Saver, keepMore bool) {
+func (r *replica) SaveCheckpoint(at raftlog.EntryID, save checkpoint.Saver, keepMore bool, done func(uint64)) {
 	d := &r.disk
 	keptEntries := r.keptEntries
 	if keepMore {
@@ -234,7 +235,7 @@ func (r *replica) SaveCheckpoint(at raftlog.EntryID, save checkpoint.Saver, keep
 	r.afterDisk(between(r.random, 1, 80)+r.diskLatency, func() {
 		err := r.saving()
 		if errors.Is(err, errWouldBlock) {
-			r.SaveCheckpoint(at, save, keepMore)
+			r.SaveCheckpoint(at, save, keepMore, done)
 			return
 		}
 		if err != nil {
@@ -242,12 +243,12 @@ func (r *replica) SaveCheckpoint(at raftlog.EntryID, save checkpoint.Saver, keep
 		}
 		r.saving = nil
 		r.counts["checkpoint saved"]++
-		r.after(1, func() { r.log.Saved(d.first) })
+		r.after(1, func() { done(d.first) })
 	})
 }
 
-func (r *replica) FetchCheckpoint(from string) {
-	peer := r.replicas(r.Role)[slices.Index(r.log.Members, from)]
+func (r *replica) FetchCheckpoint(request raftlog.Fetch) {
+	peer := r.replicas(r.Role)[slices.Index(r.log.Members, request.From)]
 	var sent []byte
 	r.fetch(peer.node, func() bool {
 		sent = written(peer.checkpoints.Send)
@@ -256,19 +257,19 @@ func (r *replica) FetchCheckpoint(from string) {
 		var at raftlog.EntryID
 		var install func()
 		if ok {
-			at, install = r.receive(sent)
+			at, install = r.receive(request, sent)
 		}
-		r.after(1, func() { r.log.Fetched(r.clock(), at, install) })
+		r.after(1, func() { request.Done(r.clock(), at, install) })
 	})
 }
 
 // receive stores a peer's checkpoint. It returns a nil install if the state machine cannot take the checkpoint yet.
-func (r *replica) receive(sent []byte) (at raftlog.EntryID, install func()) {
+func (r *replica) receive(request raftlog.Fetch, sent []byte) (at raftlog.EntryID, install func()) {
 	state := memlog.NewDisk(r.streams)
 	var replaceState func()
 	store, err := checkpoint.Receive(reader(sent), state.Logs(), r.entry, func(in *checkpoint.Reader) (err error) {
 		at = in.At
-		replaceState, err = r.log.RestoreFetched(in)
+		replaceState, err = request.Restore(in)
 		return err
 	})
 	if errors.Is(err, errWouldBlock) {
@@ -342,7 +343,7 @@ func (r *replica) damage() {
 		d.entries = slices.Clip(d.entries[:r.random.IntN(len(d.entries)+1)])
 	}
 	if parts&hardState != 0 {
-		d.hardState = raftlog.HardState{}
+		d.hardState = storage.HardState{}
 	}
 	if parts&checkpoints != 0 {
 		d.state.Damage(r.random)

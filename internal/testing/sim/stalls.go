@@ -95,7 +95,7 @@ func (w *world) stallAll(lasts millis) (longest millis) {
 		longest = max(longest, own)
 	}
 	leader := w.leader(config.Sequencer)
-	if leader != nil && leader.log.Pending() > 0 && lasts > millisOf(w.Tuning.Cutoff) {
+	if leader != nil && leader.log.Position().Pending > 0 && lasts > millisOf(w.Tuning.Cutoff) {
 		w.note("an entry in flight is stalled beyond the cut-off")
 	}
 	return longest

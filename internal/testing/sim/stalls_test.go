@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
@@ -116,7 +117,7 @@ func TestASlowRecoveryFromAStallIsCaught(t *testing.T) {
 // stall.
 type slowAfterStallHost struct{ *replica }
 
-func (s slowAfterStallHost) Write(w raftlog.Write) {
+func (s slowAfterStallHost) Write(w storage.Write) {
 	if s.stalls > 0 {
 		s.diskLatency = 2000
 	}
@@ -233,7 +234,7 @@ func plantLateLegs(s *sequencerNode) {
 func plantLowPermits(s *sequencerNode) {
 	s.filterMessage = func(message any) any {
 		if m, permits := message.(*protocol.Permit); permits {
-			return &protocol.Permit{Term: m.Term, Index: m.Index}
+			return &protocol.Permit{Term: m.Term, Index: m.Index, Incarnation: m.Incarnation}
 		}
 		return message
 	}

@@ -95,9 +95,9 @@ func plantAssumedMajority(s *sequencerNode) {
 	observe := s.filterMessage
 	s.filterMessage = func(message any) any {
 		if m, asks := message.(*protocol.WantPermit); asks {
-			permit := &protocol.Permit{Term: m.Term, Index: m.Index, Earlier: m.Index}
-			for _, voter := range s.log.Voters() {
-				s.after(1, func() { s.core.Receive(s.clock(), voter, permit) })
+			for _, voter := range s.sequencers {
+				permit := &protocol.Permit{Term: m.Term, Index: m.Index, Earlier: m.Index, Incarnation: voter.log.Trust().Incarnation}
+				s.after(1, func() { s.core.Receive(s.clock(), voter.Name, permit) })
 			}
 		}
 		return observe(message)
@@ -296,7 +296,7 @@ func (tr *transcript) start() {
 			return ""
 		}
 		if leader != nil {
-			leader.after(1, func() { _ = leader.log.HandOver(first.Name) }) // After a refusal, await asks again.
+			leader.after(1, func() { _ = leader.log.HandOver(first.Name, 0) }) // After a refusal, await asks again.
 		}
 		return first.Name + " does not lead"
 	})

@@ -1,4 +1,4 @@
-package raftlog
+package storage
 
 import (
 	"bufio"
@@ -66,7 +66,6 @@ type Files struct {
 	closed  chan struct{}            // closed is closed by Close.
 	writers sync.WaitGroup           // writers counts the goroutines that Close waits for.
 	senders atomic.Int32             // senders counts the running calls of Send.
-
 }
 
 // A stateDir is an open directory state-N.
@@ -206,6 +205,12 @@ func (f *Files) openLogs(state *stateDir) (logs checkpoint.Logs, err error) {
 	return logs, nil
 }
 
+// Go runs a goroutine that writes to the files. Close waits for it, so it must return once Closed says so.
+func (f *Files) Go(writer func()) { f.writers.Go(writer) }
+
+// Closed returns a channel that Close closes.
+func (f *Files) Closed() <-chan struct{} { return f.closed }
+
 // Close waits for the write and the checkpoint that are in progress, drops those that are queued, and closes the files.
 func (f *Files) Close() error {
 	close(f.closed)
@@ -310,7 +315,7 @@ func (f *Files) adopt() error {
 }
 
 // Save makes a checkpoint durable, and prunes the log behind it. It returns the first entry that is sure to remain.
-// keepMore is as for Host.SaveCheckpoint.
+// keepMore is as for raftlog.Host.SaveCheckpoint.
 func (f *Files) Save(at EntryID, save checkpoint.Saver, keepMore bool) (logFirst uint64, err error) {
 	keptBytes := f.options.LogBytes
 	if keepMore {

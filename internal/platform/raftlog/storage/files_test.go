@@ -1,4 +1,4 @@
-package raftlog
+package storage
 
 import (
 	"bufio"
@@ -124,7 +124,7 @@ type contents struct {
 type recovered struct {
 	*Files
 	stored    Stored
-	store     *store
+	store     *Memory
 	continues bool
 }
 
@@ -132,7 +132,7 @@ func start(fsys *memfs.FS, options Options) (s recovered, err error) {
 	if s.Files, s.stored, err = OpenFiles(fsys, dataDir, options); err != nil {
 		return s, err
 	}
-	s.store, s.continues, err = openStore(nil, s.stored)
+	s.store, s.continues, err = Load(nil, s.stored)
 	return s, err
 }
 
@@ -149,12 +149,12 @@ func (s recovered) follows(h history) error {
 	if err := h.checkCheckpoint(s.Checkpoint()); err != nil {
 		return err
 	}
-	for index := s.store.diskFirst; index <= s.store.last(); index++ {
+	for index := s.store.DiskFirst; index <= s.store.Last(); index++ {
 		entry, err := s.Read(index)
 		want := h.entryID(index)
-		if err != nil || s.store.entryID(index) != want || !bytes.Equal(entry.Data, dataAt(want)) {
+		if err != nil || s.store.EntryID(index) != want || !bytes.Equal(entry.Data, dataAt(want)) {
 			mismatch := fmt.Errorf("the log has %v beside the checkpoint at %v, want %v",
-				s.store.entryID(index), s.stored.Checkpoint, want)
+				s.store.EntryID(index), s.stored.Checkpoint, want)
 			return errors.Join(mismatch, err)
 		}
 	}
@@ -169,9 +169,9 @@ func (s recovered) liesBetween(before, after contents) error {
 		return fmt.Errorf("the hard state is %v, want %v or %v", got.HardState, before.hardState, after.hardState)
 	case got.Checkpoint != before.checkpoint && got.Checkpoint != after.checkpoint:
 		return fmt.Errorf("the checkpoint is at %v, want %v or %v", got.Checkpoint, before.checkpoint, after.checkpoint)
-	case s.store.last() < before.log.shared(after.log):
+	case s.store.Last() < before.log.shared(after.log):
 		return fmt.Errorf("the log ends at %d, and %d entries were durable",
-			s.store.last(), before.log.shared(after.log))
+			s.store.Last(), before.log.shared(after.log))
 	case s.continues && got.First > max(before.logFirst, after.logFirst):
 		return fmt.Errorf("the log begins at %d, want at most %d", got.First, max(before.logFirst, after.logFirst))
 	}
@@ -190,7 +190,7 @@ func (s recovered) isDurable(fsys *memfs.FS) error {
 	defer again.close()
 	describe := func(s recovered) string {
 		return fmt.Sprintf("hard state %v, checkpoint %v and last entry %d",
-			s.stored.HardState, s.stored.Checkpoint, s.store.last())
+			s.stored.HardState, s.stored.Checkpoint, s.store.Last())
 	}
 	if describe(again) != describe(s) {
 		return fmt.Errorf("a start found %s, and a power cut then left %s", describe(s), describe(again))
@@ -201,7 +201,7 @@ func (s recovered) isDurable(fsys *memfs.FS) error {
 // remainsUsable checks that files which have lost power survive another write, checkpoint and power cut.
 func (s recovered) remainsUsable(fsys *memfs.FS, h history) error {
 	const laterTerm = 99
-	last := s.store.last()
+	last := s.store.Last()
 	h = h.replace(last+1, last+2, laterTerm)
 	at := h.entryID(last + 1)
 	w := Write{HardState: &HardState{Term: laterTerm}, Entries: h.entriesFrom(last + 1)}

@@ -1,4 +1,4 @@
-package raftlog
+package storage
 
 import (
 	"bufio"
@@ -101,9 +101,9 @@ func (l *bookLog) checkRestart(fsys *memfs.FS, saved, written uint64) error {
 	}
 	defer s.close()
 	at := s.stored.Checkpoint.Index
-	if at < saved || s.store.last() < written {
+	if at < saved || s.store.Last() < written {
 		return fmt.Errorf("the checkpoint is at %d and the log ends at %d, want at least %d and %d",
-			at, s.store.last(), saved, written)
+			at, s.store.Last(), saved, written)
 	}
 	book, err := admission.Restore(l.genesis, s.Checkpoint())
 	if err != nil {
@@ -114,8 +114,8 @@ func (l *bookLog) checkRestart(fsys *memfs.FS, saved, written uint64) error {
 			return err
 		}
 	}
-	if book.Fingerprint() != l.fingerprints[s.store.last()] {
-		return fmt.Errorf("the checkpoint at %d and the log up to %d give another book", at, s.store.last())
+	if book.Fingerprint() != l.fingerprints[s.store.Last()] {
+		return fmt.Errorf("the checkpoint at %d and the log up to %d give another book", at, s.store.Last())
 	}
 	return nil
 }

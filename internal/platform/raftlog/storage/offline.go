@@ -1,4 +1,4 @@
-package raftlog
+package storage
 
 import (
 	"errors"
@@ -20,9 +20,15 @@ type LogEnd struct {
 	HasLoss bool
 }
 
+// A Replayer is the part of a raftlog.StateMachine that ReplayFiles needs.
+type Replayer interface {
+	Restorer
+	Apply(at EntryID, data []byte)
+}
+
 // ReplayFiles restores a machine from the directory of a stopped replica, and applies every later entry, committed or
 // not. It writes nothing. The machine's checkpoints must have no streams.
-func ReplayFiles(fsys disk.FS, dir string, machine StateMachine) (end LogEnd, err error) {
+func ReplayFiles(fsys disk.FS, dir string, machine Replayer) (end LogEnd, err error) {
 	var opened []*disk.Log
 	defer func() { err = errors.Join(err, (&stateDir{logs: opened}).close()) }()
 	state, err := newestStatePath(fsys, dir)
@@ -51,7 +57,7 @@ func ReplayFiles(fsys disk.FS, dir string, machine StateMachine) (end LogEnd, er
 			stored.Next = min(stored.Next, hole.First)
 		}
 	}
-	s, continues, err := openStore(nil, stored)
+	s, continues, err := Load(nil, stored)
 	if err != nil {
 		return end, err
 	}
@@ -61,12 +67,12 @@ func ReplayFiles(fsys disk.FS, dir string, machine StateMachine) (end LogEnd, er
 	}
 	install()
 	for _, entry := range s.entries {
-		if isProposal(entry) {
+		if IsProposal(entry) {
 			machine.Apply(EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()}, ProposalOf(entry.Data))
 		}
 	}
-	s.replaceListsThrough(saved.At.Index, list)
-	return LogEnd{s.entryID(s.last()), s.lastList().Voters, !continues || stored.Next < f.log.Next()}, nil
+	s.ReplaceListsThrough(saved.At.Index, list)
+	return LogEnd{s.EntryID(s.Last()), s.LastList().Voters, !continues || stored.Next < f.log.Next()}, nil
 }
 
 // newestStatePath returns the state directory that keepNewestState would keep.
