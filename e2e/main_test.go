@@ -153,6 +153,8 @@ func ether(n int64) *big.Int { return new(big.Int).Mul(big.NewInt(n), big.NewInt
 type request struct {
 	Txs        []hexutil.Bytes `json:"txs"`
 	MinPenalty *hexutil.Big    `json:"minPenalty,omitempty"`
+	// AcceptLowerPenalty is always sent, so that a request gets its full penalty or a refusal.
+	AcceptLowerPenalty bool `json:"acceptLowerPenalty"`
 }
 
 // bundle returns a request for the transactions. A request for a single transaction is built the same way.

@@ -61,9 +61,7 @@ func (g *gateway) server() *jsonrpc.Server {
 
 // promiseMethod implements keelhaul_promise.
 func (g *gateway) promiseMethod(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
-	// Clients that were built before acceptLowerPenalty reject a lower penalty when the payment is already made. All that
-	// sets their calls apart is that they are always in a batch, so the option is off by default there.
-	r := protocol.Request{TakesLess: !jsonrpc.IsInBatch(ctx)}
+	r := protocol.Request{TakesLess: true}
 	rules := g.node.Net.Current()
 	if err := readPromiseRequest(rules, params, &r); err != nil {
 		return g.refuseUnder(rules, err)

@@ -15,7 +15,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestEveryOptionReachesTheBookOrIsRefused(t *testing.T) {
@@ -67,10 +66,7 @@ func TestACallInABatchAcceptsALowerPenaltyAsALoneOneDoes(t *testing.T) {
 		return protocol.Outcome{Refusal: reason, Nonces: protocol.NoncesFree}
 	}})
 	call := `{"jsonrpc":"2.0","id":1,"method":"keelhaul_promise","params":[{"txs":[` + quoted(oldTx) + `]}]}`
-	knownbug.Expect(t, 1575, func() error {
-		if answer := s.postFrom("127.0.0.1", "/", "["+call+"]"); strings.Contains(answer, `"exposure_limit"`) {
-			return errors.New(answer)
-		}
-		return nil
-	})
+	if answer := s.postFrom("127.0.0.1", "/", "["+call+"]"); !strings.Contains(answer, `"account_busy"`) {
+		t.Errorf("the answer is %s", answer)
+	}
 }

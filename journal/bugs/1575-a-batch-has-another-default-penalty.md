@@ -1,13 +1,13 @@
 # 1575. A call gets `exposure_limit` in a batch, and a receipt alone
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a review of the documented limits
-- **Kind:** missed answer
-- **Known issue:** A call in a batch can get `exposure_limit` where a lone one gets a lower penalty.
 - **How it showed:** `acceptLowerPenalty` was off by default in a JSON-RPC batch. Bug 1144 has the other half of this
   entry.
 - **Cause:** That protected the clients of release 1, which always call in a batch.
-- **Fix:** One default for both was built, and dropped. Release 4 documents that a call in a batch gets the full penalty
-  or a refusal, so a program that relies on that would silently get less cover. The fault tests in `e2e/watcher_test.go`
-  do rely on it, and no longer passed.
-- **Test:** `TestACallInABatchAcceptsALowerPenaltyAsALoneOneDoes` is expected to fail.
+- **Fix:** There is one default, and the JSON-RPC server no longer tells a method that it is in a batch. A first try was
+  dropped for the sake of programs that relied on the old one. But libraries batch calls unasked, so the cover of a request
+  depended on what else was sent in that millisecond.
+- **Cost:** A program that batches, and needs the full penalty, must say so. The changelog has that step. The tests in `e2e`
+  now send `acceptLowerPenalty: false`, which is what they got before.
+- **Test:** `TestACallInABatchAcceptsALowerPenaltyAsALoneOneDoes`, which failed before the fix.

@@ -775,7 +775,7 @@ The command removes the last three from a bug that is no longer open.
 | 1570 | [`pending` ignored promises on an EVM chain, and cannot always be spent on a slow one](1570-pending-credit-on-a-slow-chain.md) | partly fixed |
 | 1573 | [An offline check accepts a key that was retired after its list of signers was saved](1573-offline-checks-trust-an-old-list.md) | partly fixed |
 | 1574 | [`memory_mib` does not bound what clients hold](1574-memorymib-does-not-bound-what-clients-hold.md) | fixed |
-| 1575 | [A call gets `exposure_limit` in a batch, and a receipt alone](1575-a-batch-has-another-default-penalty.md) | open |
+| 1575 | [A call gets `exposure_limit` in a batch, and a receipt alone](1575-a-batch-has-another-default-penalty.md) | fixed |
 | 1576 | [A long split of a chain with a standby breaks promises](1576-split-chain-breaks-promises.md) | partly fixed |
 | 1577 | [A receipt waited for only one of the two nodes of its chain](1577-receipt-waits-for-one-node-of-two.md) | fixed |
 | 1578 | [G35 excused a rollback of under 50 ms](1578-g35-excused-a-short-rollback.md) | fixed |
@@ -1000,5 +1000,7 @@ The command removes the last three from a bug that is no longer open.
 | 2180 | [A resend in doubt exited as a refusal](2180-a-resend-in-doubt-exited-as-a-refusal.md) | fixed |
 | 2181 | [An expired request stayed unknown for ever](2181-an-expired-request-stayed-unknown.md) | fixed |
 | 2182 | [Small errors in the operator's manual and tools](2182-small-errors-in-the-operators-manual-and-tools.md) | fixed |
+| 2280 | [A quiet subscription was cut behind a proxy](2280-a-quiet-subscription-dies-behind-a-proxy.md) | fixed |
+| 2281 | [An estimate without a block ignored its sender's promised call](2281-the-default-estimate-was-not-pending.md) | fixed |
 
 <!-- end of generated -->

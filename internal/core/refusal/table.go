@@ -115,7 +115,7 @@ var reasons = [Count]struct {
 	},
 	ExposureLimit: {
 		"exposure_limit", NoCapacity,
-		"the penalty is more than the chain or the beneficiary may have open now; send acceptLowerPenalty: true (in a JSON-RPC batch it is not the default) or pay a lower fee, keep minPenalty within maxPenalty of keelhaul_slots, or try again later",
+		"the penalty is more than the chain or the beneficiary may have open now; leave out acceptLowerPenalty: false or pay a lower fee, keep minPenalty within maxPenalty of keelhaul_slots, or try again later",
 		"The least penalty that the request accepts is not [on sale](#the-penalties-on-sale) on one of the chains, or would take the beneficiary over its own limit.",
 	},
 	PenaltyTooLow: {

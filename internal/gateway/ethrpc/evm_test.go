@@ -79,7 +79,7 @@ func TestAnEstimateWaitsOnlyForThePromisedCallsThatMatter(t *testing.T) {
 		"a payment to a promised contract":   {pending: api.Pending{AnyCall: 7, Creation: 7}, waits: true},
 		"a call that reverts so far":         {pending: own, reverts: true, waits: true},
 		"a further call at pending":          {pending: own, block: "pending", waits: true},
-		"a wallet's further call":            {pending: own, data: "01"},
+		"a wallet's further call":            {pending: own, data: "01", waits: true},
 		"a plain payment":                    {pending: api.Pending{AnyCall: 7}, block: "pending"},
 		"a payment after a factory's call":   {pending: api.Pending{AnyCall: 7, OwnCall: 7}, waits: true},
 		"a payment to a wallet after a call": {pending: toWallet},

@@ -173,7 +173,7 @@ func (e *endpoint) trialMethod(name, defaultBlock string) jsonrpc.Method {
 		if err != nil {
 			return nil, err
 		}
-		awaited := e.blockThatMatters(&t, &pending, len(p) > 1 && namesPending(p[1]))
+		awaited := e.blockThatMatters(&t, &pending)
 		if awaited == 0 {
 			result, err := try(&pending)
 			// A promised call, such as an approval, may be all that the transaction lacks.
@@ -192,17 +192,16 @@ func (e *endpoint) trialMethod(name, defaultBlock string) jsonrpc.Method {
 	}
 }
 
-// blockThatMatters returns a block without which a trial could succeed with a wrong result, or 0. A wallet that names no
-// block does not wait for each of its own calls, or it could send only one in each slot.
-func (e *endpoint) blockThatMatters(t *trial, pending *api.Pending, isNamed bool) promise.BlockNumber {
+// blockThatMatters returns a block without which a trial could succeed with a wrong result, or 0.
+func (e *endpoint) blockThatMatters(t *trial, pending *api.Pending) promise.BlockNumber {
 	mayBeCreated := t.tx.To != nil && !pending.RecipientHasCode && !pending.RecipientIsWallet
 	switch {
 	case mayBeCreated && (t.hasData() || pending.Creation > 0): // Any call may create the recipient.
 		return e.lastNearCall(pending)
-	case mayBeCreated || isNamed: // The sender's own call may have a factory create the recipient.
-		return pending.OwnCall
+	case pending.RecipientIsWallet: // No code runs, whatever the promised calls do.
+		return 0
 	}
-	return 0
+	return pending.OwnCall // That call may change what this one costs, or have a factory create the recipient.
 }
 
 // lastNearCall returns the last block of promised calls that is worth a trial's wait, or 0.

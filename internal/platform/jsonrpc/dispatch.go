@@ -79,9 +79,8 @@ type dispatcher struct {
 // newDispatcher returns a dispatcher that hands each answered message to done, which must not block.
 func (s *Server) newDispatcher(ctx context.Context, done func(*message)) *dispatcher {
 	callCtx, abandonCalls := context.WithCancel(ctx)
-	// Every call looks these two values up, so callCtx has them in its outermost layers.
+	// Every call looks the client up, so callCtx has it in its outermost layer.
 	client := ratelimit.Of(ctx)
-	callCtx = context.WithValue(callCtx, batchKey{}, nil)
 	return &dispatcher{server: s, ctx: ctx, callCtx: ratelimit.With(callCtx, client), abandonCalls: abandonCalls,
 		client: client, task: fairqueue.Of(ctx),
 		done: done, capacityFreed: make(chan struct{}, 1)}
@@ -225,11 +224,6 @@ func (d *dispatcher) prepareAll(calls []call) {
 	workers.Wait()
 }
 
-type batchKey struct{}
-
-// IsInBatch reports whether the call of an Ordered method is a part of a JSON-RPC batch.
-func IsInBatch(ctx context.Context) bool { return ctx.Value(batchKey{}) != nil }
-
 // prepare finds the method of a call, and sets the call's start or its error. For an Ordered method, it runs the first
 // step.
 func (d *dispatcher) prepare(c *call) {
@@ -237,11 +231,7 @@ func (d *dispatcher) prepare(c *call) {
 		return
 	}
 	if ordered, ok := d.server.Ordered[string(c.method)]; ok {
-		ctx := d.callCtx
-		if c.message.batch {
-			ctx = context.WithValue(ctx, batchKey{}, true)
-		}
-		c.start, c.err = ordered(ctx, c.params)
+		c.start, c.err = ordered(d.callCtx, c.params)
 		return
 	}
 	method, ok := d.server.Methods[string(c.method)]

@@ -94,6 +94,9 @@ type Server struct {
 	LoadShedder LoadShedder
 	// Written, if set, is called for each message with the time from its last reply until its answer was written.
 	Written func(time.Duration)
+
+	// pingInterval, if set, replaces the constant of that name. Only tests set it.
+	pingInterval time.Duration
 }
 
 // A LoadShedder decides which messages a Server accepts in overload.

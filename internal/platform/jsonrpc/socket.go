@@ -36,6 +36,8 @@ type socket struct {
 
 	// isDispatching is set while a message is about to start, and may not count in unwritten yet.
 	isDispatching atomic.Bool
+	// owesPong is set from a ping of keepAlive until the next pong, which costs the client nothing.
+	owesPong atomic.Bool
 
 	input input
 	// handOver passes the ownership of input from the poller to the socket's reading goroutine.
@@ -84,6 +86,7 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	k.input.buffer = bytes.NewBuffer(slices.Clone(early))
 	if k.moveToPoller() == nil {
 		k.tcp.UsePings(k.ping)
+		k.keepAlive()
 		k.client.Attach(ratelimit.Session{IsBusy: k.isBusy, Finish: k.dismiss})
 		defer s.Sockets.add(k)()
 		k.readUntilEnd()

@@ -194,7 +194,9 @@ func (k *socket) takeFrame(header ws.Header, payload []byte) error {
 		k.client.ChargeMistake() // Otherwise a client could send any number of control frames for free.
 		return k.writeControl(ws.NewPongFrame(payload))
 	case header.OpCode == ws.OpPong:
-		k.client.ChargeMistake()
+		if !k.owesPong.Swap(false) { // A charge would also make an idle connection look busy.
+			k.client.ChargeMistake()
+		}
 		if len(payload) == binary.Size(uint64(0)) {
 			k.tcp.NotePong(binary.BigEndian.Uint64(payload))
 		}

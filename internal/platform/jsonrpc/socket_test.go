@@ -44,6 +44,8 @@ type port struct {
 	// sockets and methods are optional parts of the server.
 	sockets *Sockets
 	methods Methods
+	// pingInterval is optional.
+	pingInterval time.Duration
 	// keyLog is optional, and gets the TLS secrets of the clients.
 	keyLog io.Writer
 }
@@ -69,7 +71,7 @@ func (p *port) serve(t *testing.T, limits config.Limits, method Ordered) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	p.address = listener.Addr().String()
-	server := &Server{Ordered: map[string]Ordered{"echo": method}, Methods: p.methods, Sockets: p.sockets}
+	server := &Server{Ordered: map[string]Ordered{"echo": method}, Methods: p.methods, Sockets: p.sockets, pingInterval: p.pingInterval}
 	if p.hasPoller {
 		onWake := func(handleSockets func()) { handleSockets() }
 		server.Poller, err = poll.Start(t.Context(), 100*time.Microsecond, onWake)
