@@ -101,6 +101,26 @@ var rules = []rule{
 		example: [2]string{"internal/chain", "internal/sequencer/admission"},
 	},
 	{
+		name:     "a chain's state machine knows neither its disk nor its clients",
+		packages: set{"internal/chain/machine", "internal/chain/engine"}, forbidden: chain, except: set{"internal/chain/engine"},
+		example: [2]string{"internal/chain/machine", "internal/chain/history"},
+	},
+	{
+		name:     "a chain's disk does not know its clients",
+		packages: set{"internal/chain/store", "internal/chain/history"}, forbidden: set{"internal/chain/rpc"},
+		example: [2]string{"internal/chain/history", "internal/chain/rpc"},
+	},
+	{
+		name:     "a chain's reads cannot write its disk",
+		packages: set{"internal/chain/rpc"}, forbidden: set{"internal/chain/store"},
+		example: [2]string{"internal/chain/rpc", "internal/chain/store"},
+	},
+	{
+		name:     "no running chain imports the salvage",
+		packages: set{"internal/chain"}, forbidden: set{"internal/chain/salvage"},
+		example: [2]string{"internal/chain/store", "internal/chain/salvage"},
+	},
+	{
 		name:     "the oracle imports no other role",
 		packages: oracle, forbidden: roles, except: oracle,
 		example: [2]string{"internal/oracle", "internal/settlement"},

@@ -11,7 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/holiman/uint256"
 
-	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/outsider"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -40,7 +40,7 @@ func newExit(t *testing.T, now exitStatus) *chainExit {
 		"eth_getCode":         answers(map[common.Address]string{owner: "0x", destroyed: "0x", contract: "0x00"}),
 	}))
 	t.Cleanup(server.Close)
-	mirror, err := chain.NewMirror(g, 0, nil)
+	mirror, err := machine.NewMirror(g, 0, nil)
 	rulestest.Must(t, err)
 	members := jsonrpc.NewHedgedCaller(time.Minute, func() []string { return []string{server.URL} })
 	return &chainExit{

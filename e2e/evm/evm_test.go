@@ -19,8 +19,8 @@ import (
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/e2e/harness"
-	"github.com/keelhaul/keelhaul/internal/chain"
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
+	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -166,7 +166,7 @@ func aSecondGethReachesTheSameHead(t *testing.T, network *harness.Network) {
 	defer response.Body.Close()
 	second := gethtest.Start(t, t.TempDir(), g, g.ChainByName("quay"))
 	for blocks := json.NewDecoder(response.Body); blocks.More(); {
-		var public chain.PublicBlock
+		var public machine.PublicBlock
 		must(t, blocks.Decode(&public))
 		header, err := evm.Decode(public.Header.Executed)
 		must(t, err)

@@ -6,11 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
 // A receipt waits until its chains have acknowledged its legs (G22). An acknowledgement says that the chain has the legs
-// on its disk (received.go), and will not seal without them. It does not say that they are valid. So the goroutine that
+// on its disk (store.Store.SaveLegs), and will not seal without them. It does not say that they are valid. So the goroutine that
 // reads the leader's connection can give it, while the legs gather in an inbox: verifying and executing them is far
 // cheaper for many together. No receipt then waits for a verification, a seal or a checkpoint.
 
@@ -100,7 +101,7 @@ func (in *inbox) add(now time.Time, messages []any) (isTaken, isFull bool) {
 	}
 	in.waiting, in.bytes = append(in.waiting, messages...), in.bytes+bytes
 	if last != nil {
-		in.acknowledged.note(last)
+		in.NoteAcknowledging(last)
 		in.net.Send(cmp.Or(last.Leader, in.from), &protocol.LegsAck{Cursor: in.end})
 	}
 	if in.timer == nil {
@@ -117,10 +118,10 @@ func (in *inbox) willAccept(now time.Time, legs *protocol.Legs) bool {
 	chain := in.published.Load()
 	start := protocol.Cursor{Block: legs.Block, Next: legs.First}
 	isWhole := start == legs.After || (legs.Block > legs.After.Block && legs.First == 0)
-	leavesNoGap := chain.cursor.Compare(legs.After) >= 0 || in.end == legs.After
-	due := chain.genesis.BlockAt(chain.index, now.UnixMilli())
+	leavesNoGap := chain.Cursor.Compare(legs.After) >= 0 || in.end == legs.After
+	due := chain.Genesis.BlockAt(chain.Index, now.UnixMilli())
 	isOpen := due < legs.Block && legs.Block <= due+protocol.MaxInclusions/2
-	return legs.Leading && chain.isSealing && isWhole && leavesNoGap && isOpen
+	return legs.Leading && chain.IsSealing && isWhole && leavesNoGap && isOpen
 }
 
 // empty verifies the waiting legs, and passes the messages to the event loop.
@@ -142,11 +143,9 @@ func (in *inbox) handle(now time.Time, batch []any, end protocol.Cursor) {
 	for _, message := range batch {
 		in.Receive(now, in.from, message)
 	}
-	cursor := in.state.Cursor()
-	if cursor == end {
-		in.sources.hasNewLegs = false
-	}
+	in.NoteAcknowledged(end)
 	in.publish()
+	cursor := in.published.Load().Cursor
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.batches--
@@ -155,35 +154,16 @@ func (in *inbox) handle(now time.Time, batch []any, end protocol.Cursor) {
 	}
 }
 
-// lastAcknowledged is the last promise whose leg an inbox or the event loop has taken. The chain is its witness from then on.
-type lastAcknowledged struct {
-	mu      sync.Mutex
-	highest protocol.HighestSequence
-}
-
-func (a *lastAcknowledged) note(legs *protocol.Legs) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.highest.Sequence, a.highest.Basis = max(a.highest.Sequence, legs.Sequence), a.highest.Basis.Max(legs.Basis)
-	voucher := &protocol.Voucher{Sequence: legs.Sequence, Basis: legs.Basis, Tag: slices.Clone(legs.VoucherTag)}
-	if len(voucher.Tag) > 0 && voucher.IsAfter(a.highest.Voucher) {
-		a.highest.Voucher = voucher
+// saveNewLegs makes those legs among a peer's messages durable that the chain may accept. If that fails, the node is
+// stopping, and must not act on the messages.
+func (p *process) saveNewLegs(nowMs int64, messages []any) (ok bool) {
+	chain := p.published.Load()
+	var list []*protocol.Legs
+	for _, message := range messages {
+		legs, isLegs := message.(*protocol.Legs)
+		if isLegs && chain.Cursor.Compare(legs.End()) < 0 && !machine.IsTooFarAhead(legs, chain.Genesis.BlockAt(chain.Index, nowMs)) {
+			list = append(list, legs)
+		}
 	}
-}
-
-func (a *lastAcknowledged) voucher() *protocol.Voucher {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.highest.Voucher
-}
-
-// testify returns the last promise that the chain knows.
-func (c *Chain) testify() *protocol.HighestSequence {
-	a := &c.acknowledged
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return &protocol.HighestSequence{
-		Sequence: max(c.highestSequence(), a.highest.Sequence), Basis: c.state.basis.Max(a.highest.Basis),
-		Voucher: a.highest.Voucher,
-	}
+	return len(list) == 0 || p.saveLegs(list)
 }

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
@@ -57,8 +58,8 @@ func continues(legs, earlier *protocol.Legs) bool {
 // legs are all repeated or late, because a chain that is behind can least afford to verify those.
 func (p *process) verifyIfNew(message any) any {
 	legs, isLegs := message.(*protocol.Legs)
-	if !isLegs || p.published.Load().cursor.Compare(legs.End()) >= 0 {
+	if !isLegs || p.published.Load().Cursor.Compare(legs.End()) >= 0 {
 		return message
 	}
-	return &VerifiedLegs{legs, verify(legs.Txs, legs.Hints, p.rules)}
+	return machine.VerifyLegs(legs, p.rules)
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/params"
 
-	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
@@ -33,7 +33,7 @@ var ErrMismatch = errors.New("the chain's public data is wrong")
 
 // A Follower executes one chain's final blocks, and checks the result against an oracle.
 type Follower struct {
-	*chain.Mirror
+	*machine.Mirror
 	// Txs counts the transactions that it has executed.
 	Txs uint64
 	// OnDelay, if set, is called with each failure after which the Follower tries again.
@@ -70,7 +70,7 @@ func (g *Gateway) Follow(ctx context.Context, name string, oracleURLs ...string)
 		_, err = rules.OpenChain(name)
 		return nil, err
 	}
-	f.Mirror, err = chain.NewMirror(rules, f.index, nil)
+	f.Mirror, err = machine.NewMirror(rules, f.index, nil)
 	return f, err
 }
 
@@ -153,7 +153,7 @@ func (f *Follower) repeat(ctx context.Context, try func() (isDone bool, err erro
 var deploymentFactory = params.DeterministicFactoryAddress
 
 // count adds an executed block to the Follower's figures.
-func (f *Follower) count(b *chain.PublicBlock) {
+func (f *Follower) count(b *machine.PublicBlock) {
 	f.Txs += uint64(len(b.Txs))
 	executed, err := evm.Decode(b.Header.Executed)
 	if err != nil {
@@ -171,7 +171,7 @@ func (f *Follower) executeUpTo(ctx context.Context, last promise.BlockNumber) er
 	path := "/chain/" + f.rules.Chains[f.index].Name
 	err := f.gateway.get(ctx, path+api.BlocksPath, fmt.Sprint("from=", f.number()+1), func(in *bufio.Reader) error {
 		for blocks := json.NewDecoder(in); f.number() < last; {
-			var b chain.PublicBlock
+			var b machine.PublicBlock
 			if err := blocks.Decode(&b); err == io.EOF {
 				break
 			} else if err != nil {
@@ -188,7 +188,7 @@ func (f *Follower) executeUpTo(ctx context.Context, last promise.BlockNumber) er
 		return err
 	}
 	return f.gateway.get(ctx, path+api.StatePath, "", func(in *bufio.Reader) error {
-		mirror, err := chain.NewMirror(f.rules, f.index, in)
+		mirror, err := machine.NewMirror(f.rules, f.index, in)
 		if err == nil {
 			f.Mirror = mirror
 		}

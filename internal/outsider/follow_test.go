@@ -6,14 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 )
 
 func TestAFollowerLeavesADeadGatewayOrGivesUp(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	mirror, err := chain.NewMirror(rulestest.SmallGenesis(), 0, nil)
+	mirror, err := machine.NewMirror(rulestest.SmallGenesis(), 0, nil)
 	rulestest.Must(t, err)
 	dead, errDead := new(Gateway), errors.New("connection refused")
 	for f, want := range map[*Follower]error{{Others: []*Gateway{{}}}: nil, {Patience: time.Nanosecond}: errDead} {
@@ -36,7 +36,7 @@ func TestAFollowerOfAnEVMChainDoesNotVouchForAContract(t *testing.T) {
 		if isEVM {
 			g.Chains[0].UseEVM()
 		}
-		mirror, err := chain.NewMirror(g, 0, nil)
+		mirror, err := machine.NewMirror(g, 0, nil)
 		rulestest.Must(t, err)
 		if got := (&Follower{Mirror: mirror, rules: g}).MayBeContract([20]byte{1}); got != isEVM {
 			t.Errorf("with an EVM: %v; in doubt: %v", isEVM, got)
@@ -47,7 +47,7 @@ func TestAFollowerOfAnEVMChainDoesNotVouchForAContract(t *testing.T) {
 func TestAFollowerGivesUpOnAChainThatMakesNoBlocks(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	mirror, err := chain.NewMirror(rulestest.SmallGenesis(), 0, nil)
+	mirror, err := machine.NewMirror(rulestest.SmallGenesis(), 0, nil)
 	rulestest.Must(t, err)
 	f := &Follower{Mirror: mirror, Patience: time.Nanosecond}
 	if err := f.repeat(ctx, func() (bool, error) { return false, nil }); !errors.Is(err, errNoFinalBlock) {

@@ -12,7 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/chain/salvage"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -58,7 +58,7 @@ func (s *Survey) openChain(g *genesis.Genesis, index int, found chainDir) error 
 	if found.generations > 0 && !isInherited { // The chain was lost, and has been added anew.
 		return nil
 	}
-	d, err := chain.OpenStopped(s.FS, g, index, dir)
+	d, err := salvage.OpenStopped(s.FS, g, index, dir)
 	if err != nil {
 		return s.tolerate(dir, name, err)
 	}
@@ -149,7 +149,7 @@ func (p *Plan) adoptGaps() error {
 
 // carryOpenLegs hands the legs that the salvage could not seal on to the successor's chains.
 func (p *Plan) carryOpenLegs() error {
-	p.carried = map[int]chain.OpenLegs{}
+	p.carried = map[int]salvage.OpenLegs{}
 	var awaited []common.Hash
 	for _, tx := range p.record.state.OperatorTxs {
 		awaited = append(awaited, crypto.Keccak256Hash(tx.Funding))
@@ -160,7 +160,7 @@ func (p *Plan) carryOpenLegs() error {
 			return fmt.Errorf("%s: %w", c.Name, err)
 		}
 		if p.nextRelease() < genesis.Release5 { // Its rules would call them missed.
-			open = chain.OpenLegs{IsCut: open.IsCut || open.Last > 0}
+			open = salvage.OpenLegs{IsCut: open.IsCut || open.Last > 0}
 		}
 		if p.carried[i] = open; open.IsCut {
 			p.loss("legs that %s had received and not sealed: their promises break, and a bundle's other legs may land", c.Name)

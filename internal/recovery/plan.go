@@ -14,7 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
-	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/chain/salvage"
 	"github.com/keelhaul/keelhaul/internal/platform/anchor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
@@ -66,9 +66,9 @@ type Plan struct {
 
 	choices Choices
 	record  *mergedRecord
-	chains  []*chain.Remains
+	chains  []*salvage.Remains
 	// carried has, by chain, the legs that a successor seals.
-	carried map[int]chain.OpenLegs
+	carried map[int]salvage.OpenLegs
 	// mayEndEarly is true unless the record provably has the last final block, and undoesFinality if a final transaction
 	// may not come back.
 	mayEndEarly, undoesFinality bool
@@ -200,7 +200,7 @@ func (p *Plan) checkRecord() {
 		}
 	}
 	for i, c := range m.state.SettlementStatus().Chains {
-		knowsBetter := func(d *chain.StoppedDisk) bool {
+		knowsBetter := func(d *salvage.StoppedDisk) bool {
 			final := &d.Saved.Final
 			return final.Number > c.Final || (final.Number == c.Final && final.Hash(g) != c.FinalHash)
 		}
@@ -246,7 +246,7 @@ func (p *Plan) salvageChains(ctx context.Context, onlyFinal bool) error {
 		err = p.record.judgeArchived(ctx, p.lastIntact().OldestNeeded())
 	}
 	// A chain that ends before the look-back may end with blocks that never became final. Only the older record tells.
-	isInDoubt := func(c *chain.Remains) bool { return !c.FollowsRecord() }
+	isInDoubt := func(c *salvage.Remains) bool { return !c.FollowsRecord() }
 	if err == nil && !onlyFinal && slices.ContainsFunc(p.chains, isInDoubt) {
 		return p.salvageChainsBy(ctx, p.record.first(), onlyFinal)
 	}
@@ -276,7 +276,7 @@ func (p *Plan) salvageChainsBy(ctx context.Context, first uint64, onlyFinal bool
 	}
 	p.chains = nil
 	for i, c := range p.record.state.SettlementStatus().Chains {
-		salvage := chain.Salvage{Genesis: g, Chain: i, Disks: p.record.chains[g.Chains[i].Name]}
+		salvage := salvage.Salvage{Genesis: g, Chain: i, Disks: p.record.chains[g.Chains[i].Name]}
 		salvage.NoteFinal(headers[i])
 		if g.Chains[i].HasLeft() {
 			p.chains = append(p.chains, salvage.Ended(p.record.state.Chains[i].Final.Header))
@@ -359,7 +359,7 @@ func (p *Plan) planNewGroup(ctx context.Context) error {
 // hasOwnDisk reports whether a chain's data directory is among the sources. If not, a new group leaves it alone, since
 // it may know more than they do.
 func (p *Plan) hasOwnDisk(index int) bool {
-	return slices.ContainsFunc(p.record.chains[p.rules().Chains[index].Name], (*chain.StoppedDisk).IsOwn)
+	return slices.ContainsFunc(p.record.chains[p.rules().Chains[index].Name], (*salvage.StoppedDisk).IsOwn)
 }
 
 // finalOf returns a chain's last block that the merged record shows as final.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -100,7 +100,7 @@ func TestANewGroupKeepsAChainsBlocksAndLegsThatAreNotFinal(t *testing.T) {
 	w.must(err)
 	defer log.Close()
 	w.must(disk.ReadFileOn(w.fs, "/out/data/ferrow/"+copies.CheckpointFile, func(in *bufio.Reader) error {
-		state, err := chain.Restore(w.Config, rulestest.Ferrow, in, log)
+		state, err := machine.Restore(w.Config, rulestest.Ferrow, in, log)
 		if err == nil && state.Cursor() != (protocol.Cursor{Block: 13, Next: 1}) {
 			t.Errorf("the chain restarts at %+v", state.Cursor())
 		}

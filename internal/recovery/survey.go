@@ -21,7 +21,8 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/chain/salvage"
+	"github.com/keelhaul/keelhaul/internal/chain/store"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/anchor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -58,10 +59,10 @@ type Survey struct {
 	records    []*verdictstore.Copy
 	archives   []archive.File
 	logs       []memberLog
-	anchors    map[string]anchor.Point         // the highest of each member
-	stamps     map[string][]anchor.Stamp       // of all anchors of each member
-	chains     map[string][]*chain.StoppedDisk // by the chain's name
-	chainNodes []string                        // the nodes of chains whose own directories were found
+	anchors    map[string]anchor.Point           // the highest of each member
+	stamps     map[string][]anchor.Stamp         // of all anchors of each member
+	chains     map[string][]*salvage.StoppedDisk // by the chain's name
+	chainNodes []string                          // the nodes of chains whose own directories were found
 	unopened   []chainDir
 	// archiveOracles names the oracles that prune nothing.
 	archiveOracles []string
@@ -101,7 +102,7 @@ func inspect(sources Sources, notes *config.Notes) (*Survey, error) {
 		notes:   notes,
 		anchors: map[string]anchor.Point{},
 		stamps:  map[string][]anchor.Stamp{},
-		chains:  map[string][]*chain.StoppedDisk{},
+		chains:  map[string][]*salvage.StoppedDisk{},
 		visited: map[string]bool{},
 	}
 	for _, dir := range sources.Without {
@@ -230,7 +231,7 @@ func (s *Survey) openDataDir(dir string, owner manifest.Manifest) error {
 	switch owner.Role {
 	case config.ChainRole:
 		name := genesis.ChainNameOfNode(owner.Node)
-		saved, err := chain.SavedRegistry(s.FS, dir)
+		saved, err := store.SavedRegistry(s.FS, dir)
 		s.chainsSeen = append(s.chainsSeen, slices.DeleteFunc(saved.Chains, func(c genesis.Chain) bool { return c.Name != name })...)
 		s.unopened = append(s.unopened, chainDir{path: dir, chain: name})
 		s.chainNodes = append(s.chainNodes, owner.Node)

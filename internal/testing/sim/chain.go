@@ -7,24 +7,24 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	shell "github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 )
 
-// A chainNode hosts one chain, and implements chain.Store for it.
+// A chainNode hosts one chain, and implements machine.Store for it.
 type chainNode struct {
 	*node
 	chain int
-	core  *chain.Chain
+	core  *machine.Chain
 	disk  chainDisk
 	// copies stands in for the members' copies. It has the disk as it was when the block with that hash was fsynced.
 	copies map[common.Hash]chainDisk
 }
 
-// A chainDisk is a chain's write-ahead log and its checkpoint. It implements chain.Log.
+// A chainDisk is a chain's write-ahead log and its checkpoint. It implements machine.Log.
 type chainDisk struct {
 	first      uint64 // first is the number of records[0].
 	synced     uint64 // synced is the number of the first log record that a crash may lose.
@@ -51,13 +51,13 @@ func (c *chainNode) startCore() shell.Actor {
 	if c.disk.checkpoint != nil {
 		checkpoint = reader(c.disk.checkpoint)
 	}
-	state, err := chain.Restore(c.Genesis, c.chain, checkpoint, &c.disk)
-	isExplained := c.harmed && errors.Is(err, chain.ErrNeedsRebuild)
+	state, err := machine.Restore(c.Genesis, c.chain, checkpoint, &c.disk)
+	isExplained := c.harmed && errors.Is(err, machine.ErrNeedsRebuild)
 	if err != nil && !isExplained {
 		c.violate(NoCrash, "%s cannot read its own disk: %v", c.Name, err)
-		state = chain.NewState(c.Genesis, c.chain)
+		state = machine.NewState(c.Genesis, c.chain)
 	}
-	c.core = chain.New(&c.Topology, state, c, c)
+	c.core = machine.New(&c.Topology, state, c, c)
 	if err == nil {
 		c.copyBlocks()
 	}
@@ -115,7 +115,7 @@ func (c *chainNode) saveCheckpoints() {
 func (c *chainNode) Fail(err error) { c.violate(NoCrash, "%s has stopped: %v", c.Name, err) }
 
 // Rebuild replaces the disk's contents with the state at the target, which it gets from a copy by way of a member.
-func (c *chainNode) Rebuild(target chain.RebuildTarget, done func(*chain.State)) {
+func (c *chainNode) Rebuild(target machine.RebuildTarget, done func(*machine.State)) {
 	member := c.byName[target.Keepers[0]].program.(*memberNode)
 	c.fetch(member.node, member.ready, func(ok bool) {
 		if !ok {
@@ -133,9 +133,9 @@ func (c *chainNode) Rebuild(target chain.RebuildTarget, done func(*chain.State))
 }
 
 // stateFromCopy gives the disk a checkpoint of the target, and returns its state.
-func (c *chainNode) stateFromCopy(target chain.RebuildTarget) (*chain.State, error) {
+func (c *chainNode) stateFromCopy(target machine.RebuildTarget) (*machine.State, error) {
 	copied := c.copies[target.Hash]
-	state, err := chain.ReadFinalState(c.Genesis, c.chain, reader(copied.checkpoint))
+	state, err := machine.ReadFinalState(c.Genesis, c.chain, reader(copied.checkpoint))
 	if err != nil {
 		return nil, err
 	}
@@ -148,7 +148,7 @@ func (c *chainNode) stateFromCopy(target chain.RebuildTarget) (*chain.State, err
 		}
 	}
 	base.Resume = 0
-	state, err = chain.Restore(c.Genesis, c.chain, reader(written(base.Write)), &upToTarget)
+	state, err = machine.Restore(c.Genesis, c.chain, reader(written(base.Write)), &upToTarget)
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +156,7 @@ func (c *chainNode) stateFromCopy(target chain.RebuildTarget) (*chain.State, err
 	saved := state.Checkpoint(c.disk.Next())
 	saved.Final, saved.Resume = final, c.disk.Next()
 	saved.Sequence, saved.Basis = max(saved.Sequence, target.Sequence), saved.Basis.Max(target.Basis)
-	if state, err = chain.Restore(c.Genesis, c.chain, reader(written(saved.Write)), &c.disk); err != nil {
+	if state, err = machine.Restore(c.Genesis, c.chain, reader(written(saved.Write)), &c.disk); err != nil {
 		return nil, err
 	}
 	// Unlike saved, this checkpoint does not list the transfers up to the target as later ones.

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
@@ -102,7 +102,7 @@ func TestAnOverrideEndsAChainsFalseReport(t *testing.T) {
 		&protocol.Ping{Skipped: 1000},
 		&protocol.Ping{Skipped: 1 << 40},
 		&protocol.Ping{Skipped: 1 << 62},
-		&chain.VerifiedLegs{Legs: &protocol.Legs{Block: 1, Basis: protocol.Basis{Term: 1 << 40}}},
+		&machine.VerifiedLegs{Legs: &protocol.Legs{Block: 1, Basis: protocol.Basis{Term: 1 << 40}}},
 	} {
 		s := newStory(t)
 		quay := s.chains[1]

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/registry"
@@ -62,7 +62,7 @@ func (w *world) stopForLong() {
 		w.judge.violate(comesBack, "no member lists the chains: %v", err)
 	}
 	for i, c := range w.Current().Running {
-		if hasGap := len(c.Gaps) > 0; hasGap != (length.Milliseconds() > chain.MaxBacklogMs(w.Current(), i)) {
+		if hasGap := len(c.Gaps) > 0; hasGap != (length.Milliseconds() > machine.MaxBacklogMs(w.Current(), i)) {
 			w.judge.violate(comesBack, "after a stop of %v, %s has the gaps %v", length, c.Name, c.Gaps)
 		}
 	}

@@ -1,0 +1,307 @@
+package geth
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/big"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/holiman/uint256"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keelhaul/keelhaul/internal/chain/engine"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// pollInterval is the pause after geth has failed, and between two looks at its head.
+	pollInterval = 100 * time.Millisecond
+	// silenceLimit is how long geth may take to name its head, which it can do even while it executes a block.
+	silenceLimit = 2 * time.Second
+	// maxLag is by how many blocks geth may trail the order, as it does when the chain's other node is quicker.
+	maxLag = 3
+	// timePerGas is how long the slowest contracts take on the slowest host that is fit for an EVM chain.
+	timePerGas = time.Second / 13e6
+)
+
+// A Engine is the Engine of an EVM chain. The chain's log is the truth, and geth only a cache of what follows from
+// it: before each block, the engine brings geth to that block's parent, from wherever it is.
+type Engine struct {
+	Client  Client
+	genesis *genesis.Genesis
+	chain   int
+	blocks  *blockstore.Store
+	logger  *slog.Logger
+	// MaxHistoryBytes is Tuning.EVMHistoryMiB.
+	MaxHistoryBytes int64
+
+	wanted   atomic.Pointer[engine.Order]
+	wake     chan struct{} // tells run that wanted has changed
+	finished atomic.Pointer[finishedOrder]
+	failure  atomic.Pointer[error]     // why the last attempt has failed, or nil
+	unfit    atomic.Pointer[error]     // the result of the last look at geth's head
+	dueAt    atomic.Pointer[time.Time] // when a geth that works has ended the attempt that is under way, or nil
+}
+
+type finishedOrder struct {
+	header protocol.Header
+	result *engine.Execution
+}
+
+// NewEngine returns an Engine for the chain with these blocks. It executes no order until Run is called.
+func NewEngine(client Client, g *genesis.Genesis, chain int, blocks *blockstore.Store, logger *slog.Logger) *Engine {
+	return &Engine{Client: client, genesis: g, chain: chain, blocks: blocks, logger: logger, wake: make(chan struct{}, 1)}
+}
+
+// Err implements Engine.
+func (e *Engine) Err() error {
+	return cmp.Or(*cmp.Or(e.unfit.Load(), new(error)), e.lastFailure())
+}
+
+// Execute implements Engine.
+func (e *Engine) Execute(order *engine.Order) (*engine.Execution, bool) {
+	if last := e.finished.Load(); last != nil && last.header == order.Header {
+		return last.result, true
+	}
+	if last := e.wanted.Load(); last == nil || last.Header != order.Header {
+		e.wanted.Store(order)
+		select {
+		case e.wake <- struct{}{}:
+		default:
+		}
+	}
+	return nil, false
+}
+
+// checkHead returns an error if geth is down, hangs or has lost blocks. So the chain stops getting promises at once, and
+// not only when its next block is due.
+func (e *Engine) checkHead(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
+	defer cancel()
+	order := e.wanted.Load()
+	head, err := e.Client.BlockAt(ctx, "latest")
+	switch {
+	case err != nil:
+		return fmt.Errorf("geth does not answer: %w", err)
+	case order != nil && promise.BlockNumber(head.Number)+maxLag < order.Header.Number:
+		return errors.Join(fmt.Errorf("geth has only reached block %d of %d", head.Number, order.Header.Number), e.lastFailure())
+	}
+	return nil
+}
+
+// checkProgress returns an error if an attempt is overdue. geth still names its head while its import hangs, as on a
+// stalled disk.
+func (e *Engine) checkProgress() error {
+	if due := e.dueAt.Load(); due != nil && time.Now().After(*due) {
+		return errors.New("geth answers, but is taking too long over a block; check its disk, and that its log is read")
+	}
+	return nil
+}
+
+// CheckRoom returns an error once the chain's blocks have reached their bound.
+func (e *Engine) CheckRoom() error {
+	if e.blocks.FirstWithin(e.MaxHistoryBytes) > 0 {
+		return errors.New("its blocks fill tuning.evm_history_mib; raise that here and on the settlement members")
+	}
+	return nil
+}
+
+func (e *Engine) lastFailure() error { return *cmp.Or(e.failure.Load(), new(error)) }
+
+// Run executes the orders, and watches geth, until ctx ends.
+func (e *Engine) Run(ctx context.Context) {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	watcher.Go(func() {
+		for ; ctx.Err() == nil; rpcclient.Sleep(ctx, pollInterval) {
+			e.unfit.Store(new(cmp.Or(e.checkHead(ctx), e.checkProgress(), e.CheckRoom())))
+		}
+	})
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.wake:
+		}
+		for ctx.Err() == nil && !e.attempt(ctx, e.wanted.Load()) {
+			rpcclient.Sleep(ctx, pollInterval)
+		}
+	}
+}
+
+// attempt executes an order, and publishes the result or the failure.
+func (e *Engine) attempt(ctx context.Context, order *engine.Order) (ok bool) {
+	// Until the block is executed, its GasUsed is the sum of its legs' limits.
+	e.dueAt.Store(new(time.Now().Add(silenceLimit + time.Duration(order.Header.GasUsed)*timePerGas)))
+	defer e.dueAt.Store(nil)
+	result, err := e.ExecuteNow(ctx, order)
+	if err != nil {
+		err = fmt.Errorf("geth cannot execute block %d: %w", order.Header.Number, err)
+		if last := e.failure.Swap(&err); ctx.Err() == nil && (last == nil || errorKind(*last) != errorKind(err)) {
+			e.logger.Warn("waiting for geth", "error", err)
+		}
+		return false
+	}
+	e.finished.Store(&finishedOrder{order.Header, result})
+	if e.failure.Swap(nil) != nil {
+		e.logger.Info("geth has caught up", "block", order.Header.Number)
+	}
+	return true
+}
+
+// errorKind returns the innermost part of an error, which has no port numbers or block numbers.
+func errorKind(err error) string {
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
+	}
+	return err.Error()
+}
+
+// ExecuteNow has geth execute an order, and waits for the result.
+func (e *Engine) ExecuteNow(ctx context.Context, order *engine.Order) (*engine.Execution, error) {
+	h := &order.Header
+	if err := e.catchUp(ctx, blockstore.ID{Number: h.Number - 1, Hash: h.ParentHash}); err != nil {
+		return nil, err
+	}
+	var fillerNonce hexutil.Uint64
+	if slices.ContainsFunc(order.Legs, func(l blockstore.Leg) bool { return len(l.Raw) == 0 }) {
+		if err := e.Client.Call(ctx, &fillerNonce, "eth_getTransactionCount", genesis.Filler, h.ParentHash); err != nil {
+			return nil, err
+		}
+	}
+	header, txs := evm.NewHeader(), engine.WithFillers(h.ChainID, order.Legs, uint64(fillerNonce))
+	header.Number, header.ParentHash, header.Coinbase = new(big.Int).SetUint64(uint64(h.Number)), h.ParentHash, h.FeeRecipient
+	header.Time = h.Time(e.genesis, e.chain)
+	header.TxHash, header.Extra = evm.TransactionsRoot(txs), h.TxRoot[:]
+	b := Block{Header: header, Txs: txs, Withdrawals: h.Credits(e.genesis).Withdrawals(uint64(h.Number))}
+	if h.Payments != "" {
+		header.Coinbase, header.WithdrawalsHash = payments.FeeVault, new(evm.WithdrawalsRoot(b.Withdrawals))
+	}
+	if err := e.Client.Build(ctx, b); err != nil {
+		return nil, err
+	}
+
+	var importing errgroup.Group
+	importing.Go(func() error { return e.Client.Import(ctx, b) })
+	changes, err := e.Client.BalanceChanges(ctx, b)
+	if err := errors.Join(err, importing.Wait()); err != nil {
+		return nil, err
+	}
+	credits, err := creditsOf(changes, order.Legs)
+	outcome := blockstore.Outcome{FillerNonce: uint64(fillerNonce), Credits: credits}
+	return &engine.Execution{Outcome: outcome, Header: evm.Encode(header), GasUsed: header.GasUsed, Txs: txs}, err
+}
+
+// creditsOf returns the credits of a block with these legs and these changes of balances. It alters changes.
+func creditsOf(changes map[common.Address]uint256.Int, legs []blockstore.Leg) (credits evm.Credits, err error) {
+	for _, leg := range legs {
+		var tx ethtx.Tx
+		if tx.Parse(leg.Raw) == nil { // Only a void fails.
+			sum := changes[leg.From]
+			_, debit := tx.Cost(genesis.EVMBaseFee)
+			changes[leg.From] = *sum.Add(&sum, &debit)
+		}
+	}
+	for _, leg := range legs {
+		if credit := changes[leg.From]; credit.Sign() < 0 {
+			return nil, fmt.Errorf("%s has lost more than its legs can cost", leg.From)
+		}
+	}
+	delete(changes, genesis.Filler)
+	for _, address := range slices.SortedFunc(maps.Keys(changes), common.Address.Cmp) {
+		if credit := changes[address]; credit.Sign() > 0 { // What a contract loses does not matter, since it sends no legs.
+			credits = credits.Append(address, &credit)
+		}
+	}
+	return credits, nil
+}
+
+// catchUp makes a sealed block geth's head. geth may be behind, ahead, or on a block that the chain has lost.
+func (e *Engine) catchUp(ctx context.Context, target blockstore.ID) error {
+	head, err := e.Client.BlockAt(ctx, "latest")
+	if err != nil || head.Hash == target.Hash {
+		return err
+	}
+	shared, err := e.lastSharedBlock(ctx, min(promise.BlockNumber(head.Number), target.Number))
+	if err != nil {
+		return err
+	}
+	// A geth that has just started does not go back until some head has been confirmed.
+	if err := errors.Join(e.Client.SetHead(ctx, head.Hash), e.Client.SetHead(ctx, shared.Hash)); err != nil {
+		return err
+	}
+	for number := promise.BlockNumber(shared.Number) + 1; number <= target.Number; number++ {
+		b, err := e.readBlock(number)
+		if err != nil {
+			return err
+		}
+		if err := e.Client.Import(ctx, b); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lastSharedBlock returns the last block, up to that number, that is in both geth's chain and this one.
+func (e *Engine) lastSharedBlock(ctx context.Context, number promise.BlockNumber) (BlockID, error) {
+	for ; number > 0; number-- {
+		own := e.blocks.Current(number)
+		if own == nil {
+			return BlockID{}, errNotRepaired(number)
+		}
+		if held, err := e.Client.BlockAt(ctx, hexutil.Uint64(number)); err != nil || held.Hash == own.Hash {
+			return held, err
+		}
+	}
+	held, err := e.Client.BlockAt(ctx, hexutil.Uint64(0))
+	if err == nil && held.Hash != evm.GenesisHeader(e.genesis, e.chain).Hash() {
+		err = errors.New("it has another genesis; start it with `keelhaul engine` for this chain")
+	}
+	return held, err
+}
+
+func errNotRepaired(number promise.BlockNumber) error {
+	return fmt.Errorf("it needs block %d: %w", number, errors.New("this node has yet to fetch that from its copies"))
+}
+
+// readBlock reads a sealed block from the log.
+func (e *Engine) readBlock(number promise.BlockNumber) (b Block, err error) {
+	stored := e.blocks.Current(number)
+	if stored == nil {
+		return b, errNotRepaired(number)
+	}
+	var legs []blockstore.Leg
+	var record blockstore.Record
+	for _, part := range stored.Parts {
+		encoded, err := e.blocks.Read(part, nil)
+		if err != nil {
+			return b, err
+		}
+		if record, err = blockstore.Decode(encoded); err != nil {
+			return b, err
+		}
+		if record.Run != nil {
+			legs = append(legs, record.Run.Legs...)
+		}
+	}
+	b.Txs = engine.WithFillers(stored.Header.ChainID, legs, record.Outcome.FillerNonce) // The last record is the seal.
+	b.Withdrawals = stored.Header.Credits(e.genesis).Withdrawals(uint64(number))
+	b.Header, err = evm.Decode(stored.Header.Executed)
+	return b, err
+}

@@ -1,0 +1,37 @@
+package machine
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// Progress is what other goroutines may know about the chain, as of the event loop's last Flush.
+type Progress struct {
+	Counts
+	Cursor   protocol.Cursor
+	Sealed   promise.BlockNumber // the last durable block
+	Offered  promise.BlockNumber // finality.offered
+	Shown    promise.BlockNumber
+	Final    promise.BlockNumber
+	ProvenAt time.Time // finality.ProvenAt
+	CaughtUp bool      // Chain.answersReads
+
+	IsSealing bool // Chain.Ready
+	Genesis   *genesis.Genesis
+	Index     int // the chain's, in genesis
+}
+
+// IsHeldUp reports whether a sealed block has waited for settlement for a whole slot.
+func (p *Progress) IsHeldUp() bool { return p.Sealed > p.Shown+1 }
+
+// Progress returns how far the chain has come.
+func (c *Chain) Progress() Progress {
+	s := c.state
+	return Progress{
+		c.Counts, s.Cursor(), s.durable, c.finality.offered, s.shown, s.final, c.finality.provenAt, c.answersReads(),
+		c.Ready(), s.genesis, s.chain,
+	}
+}

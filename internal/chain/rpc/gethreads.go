@@ -1,0 +1,257 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/lru"
+
+	"github.com/keelhaul/keelhaul/internal/chain/geth"
+	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// gethReads has geth answer the reads of an EVM chain. geth holds blocks that are not shown yet, and may lack some that
+// are. So the chain decides which block a tag names, and whether geth is fit to answer. No other method reaches geth.
+type gethReads struct {
+	*api
+	client geth.Client
+	// costly limits the reads that run the EVM or search logs, so that they leave geth the cores to execute blocks.
+	costly *fairqueue.Queue
+	// receipts and logCounts are by a block's hash, for the blocks whose receipts a search of logs has read.
+	receipts  *lru.Cache[common.Hash, []encodedReceipt]
+	logCounts *lru.Cache[common.Hash, uint64]
+}
+
+// methodsWithGeth returns the methods of an EVM chain.
+func (a *api) methodsWithGeth(client geth.Client) jsonrpc.Methods {
+	r := &gethReads{api: a, client: client, costly: fairqueue.NewQueue(max(1, runtime.NumCPU()/4))}
+	r.receipts, r.logCounts = lru.NewCache[common.Hash, []encodedReceipt](keptReceipts), lru.NewCache[common.Hash, uint64](maxLogBlocks)
+	a.geth = r
+	methods := a.methods()
+	maps.Copy(methods, jsonrpc.Methods{
+		"eth_getBlockReceipts":        r.ofBlock("eth_getBlockReceipts"),
+		"eth_getTransactionByHash":    r.ofTransaction("eth_getTransactionByHash"),
+		"eth_getTransactionReceipt":   r.ofTransaction("eth_getTransactionReceipt"),
+		"eth_getRawTransactionByHash": r.rawTransaction,
+		"keelhaul_getPending":         r.pending,
+	})
+	for name, blockAt := range map[string]int{
+		"eth_getBalance": 1, "eth_getTransactionCount": 1, "eth_getCode": 1, "eth_getStorageAt": 2,
+	} {
+		methods[name] = r.ofState(r.read, name, blockAt)
+	}
+	methods["eth_call"] = r.ofState(r.execute, "eth_call", 1)
+	methods["eth_estimateGas"] = r.ofSendable("eth_estimateGas", func(result []byte) (gas hexutil.Uint64, err error) {
+		err = json.Unmarshal(result, &gas)
+		return gas, err
+	})
+	methods["eth_createAccessList"] = r.ofSendable("eth_createAccessList", func(result []byte) (hexutil.Uint64, error) {
+		var list struct{ GasUsed hexutil.Uint64 }
+		err := json.Unmarshal(result, &list)
+		return list.GasUsed, err
+	})
+	methods["eth_getProof"] = r.ofState(r.execute, "eth_getProof", 2)
+	for pattern := range a.blockMethods() {
+		method := r.ofBlock(fmt.Sprintf(pattern, "Number"))
+		methods[fmt.Sprintf(pattern, "Number")], methods[fmt.Sprintf(pattern, "Hash")] = byNumber(method), byHash(method)
+	}
+	return methods
+}
+
+// A gethRead is gethReads.read or gethReads.execute.
+type gethRead func(ctx context.Context, shown promise.BlockNumber, method string, params ...any) (jsonrpc.Encoded, error)
+
+// read calls a method of a geth that holds a shown block.
+func (r *gethReads) read(ctx context.Context, shown promise.BlockNumber, method string, params ...any) (jsonrpc.Encoded, error) {
+	b, err := r.history.Block(shown)
+	if err != nil {
+		return nil, err
+	}
+	var result json.RawMessage
+	fairqueue.Wait(ctx, func() {
+		result, err = r.client.Read(ctx, geth.BlockID{Number: hexutil.Uint64(shown), Hash: b.Hash}, method, params...)
+	})
+	answered, isAnswer := errors.AsType[*geth.Error](err)
+	switch {
+	case err == nil:
+		return jsonrpc.Encoded(result), nil
+	case !isAnswer || answered.Message == "transaction indexing is in progress":
+		return nil, r.errGethAway()
+	}
+	passed := &jsonrpc.Error{Code: answered.Code, Message: answered.Message}
+	if passed.Code == rpcclient.CodeReverted {
+		_ = json.Unmarshal(answered.Data, &passed.Data.Revert) // A revert need not have data.
+	}
+	return nil, passed
+}
+
+func (r *gethReads) errGethAway() error {
+	return refusal.Unavailable.Because("the execution client of %s is down, or catching up", r.rules.Name)
+}
+
+// readLatest calls a method that looks for a hash in all shown blocks.
+func (r *gethReads) readLatest(ctx context.Context, method string, hash common.Hash) (jsonrpc.Encoded, error) {
+	h, err := r.heads()
+	if err != nil {
+		return nil, err
+	}
+	return r.read(ctx, h.latest, method, hash)
+}
+
+// withBlock returns the parameters of a call, with a block's number in place of the one at that index.
+func withBlock(p jsonrpc.Params, index int, number promise.BlockNumber) []any {
+	params := append(p.Any(), make([]any, max(0, index+1-len(p)))...)
+	params[index] = hexutil.Uint64(number)
+	return params
+}
+
+// ofState returns a method that reads the state after the block which its parameter at that index selects.
+func (r *gethReads) ofState(read gethRead, name string, blockAt int) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		var which *blockTag
+		if blockAt < len(p) {
+			if err := json.Unmarshal(p[blockAt], &which); err != nil {
+				return nil, refusal.Malformed.Because("parameter %d: %.200s", blockAt+1, err)
+			}
+		}
+		number, err := r.resolveShown(ctx, which)
+		if err != nil {
+			return nil, err
+		}
+		return read(ctx, number, name, withBlock(p, blockAt, number)...)
+	}
+}
+
+// ofSendable returns a method that prepares a transaction for sending. It refuses one that a send would refuse, with the gas
+// that geth's result names.
+func (r *gethReads) ofSendable(name string, gasOf func(result []byte) (hexutil.Uint64, error)) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		var t trial
+		if err := p.Bind(&t.tx, &t.after, new(&t.accounts), new(&t.block)); err != nil {
+			return nil, err
+		}
+		t.tx.Gas = nil
+		if _, err := r.checkAsSent(&t); err != nil {
+			return nil, apitypes.WithGethMessage(err)
+		}
+		result, err := r.ofState(r.execute, name, 1)(ctx, p)
+		if err != nil {
+			return nil, err
+		}
+		gas, err := gasOf(result.(jsonrpc.Encoded))
+		if err == nil && uint64(gas) > t.tx.minGas() {
+			t.tx.Gas = &gas
+			_, err = r.checkAsSent(&t)
+		}
+		return result, apitypes.WithGethMessage(err)
+	}
+}
+
+// ofBlock returns a method that reads the block which its first parameter selects, or answers null.
+func (r *gethReads) ofBlock(name string) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		var which blockTag
+		if err := p[:min(len(p), 1)].Bind(&which); err != nil {
+			return nil, err
+		}
+		number, isShown, err := r.resolve(ctx, &which)
+		if err != nil || !isShown {
+			return nil, err
+		}
+		return r.read(ctx, number, name, withBlock(p, 0, number)...)
+	}
+}
+
+// ofTransaction returns a method that finds a transaction of a shown block by its hash, or answers null.
+func (r *gethReads) ofTransaction(name string) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		var hash common.Hash
+		if err := p.Bind(&hash); err != nil {
+			return nil, err
+		}
+		result, err := r.readLatest(ctx, name, hash)
+		if err != nil {
+			return nil, err
+		}
+		var place struct {
+			BlockNumber hexutil.Uint64
+			BlockHash   common.Hash
+		}
+		if json.Unmarshal(result, &place) != nil { // geth's pool holds the transactions of a block that the chain has lost.
+			return nil, nil
+		}
+		if isShown, err := r.shows(ctx, geth.BlockID{Number: place.BlockNumber, Hash: place.BlockHash}); !isShown {
+			return nil, err
+		}
+		return result, nil
+	}
+}
+
+func (r *gethReads) rawTransaction(ctx context.Context, p jsonrpc.Params) (any, error) {
+	if tx, err := r.ofTransaction("eth_getTransactionByHash")(ctx, p); tx == nil {
+		return nil, err
+	}
+	return r.read(ctx, r.published().Shown, "eth_getRawTransactionByHash", p.Any()...)
+}
+
+// findBlock returns the number of the block with a hash, and whether the chain shows such a block.
+func (r *gethReads) findBlock(ctx context.Context, hash common.Hash) (promise.BlockNumber, bool, error) {
+	header, err := r.readLatest(ctx, "eth_getHeaderByHash", hash)
+	if err != nil {
+		return 0, false, err
+	}
+	var id geth.BlockID
+	if err := json.Unmarshal(header, &id); err != nil {
+		return 0, false, err
+	}
+	isShown, err := r.shows(ctx, id)
+	return promise.BlockNumber(id.Number), isShown, err
+}
+
+// shows reports whether a block of geth's is one that the chain shows. The zero ID, which stands for null, is not.
+func (r *gethReads) shows(ctx context.Context, id geth.BlockID) (bool, error) {
+	if id == (geth.BlockID{}) {
+		return false, nil
+	}
+	b, err := r.shownBlock(ctx, &blockTag{number: promise.BlockNumber(id.Number)})
+	return b != nil && b.Hash == id.Hash, err
+}
+
+// errReadTimeout has the code and the words of geth's own error.
+var errReadTimeout = &jsonrpc.Error{Code: -32000, Message: fmt.Sprintf("execution aborted (timeout = %v)", geth.ReadTimeout)}
+
+// execute is read for a method that runs the EVM. It waits for its turn among the costly reads. The turn ends after
+// geth.ReadTimeout, which geth itself applies only to eth_call.
+func (r *gethReads) execute(ctx context.Context, shown promise.BlockNumber, method string, params ...any) (result jsonrpc.Encoded, err error) {
+	err = r.costly.Do(ctx, func() error {
+		limited, cancel := context.WithTimeout(ctx, geth.ReadTimeout)
+		defer cancel()
+		// The call is to blame for a timeout only if geth has answered something else meanwhile.
+		var wasWorking atomic.Bool
+		defer time.AfterFunc(geth.ReadTimeout/2, func() {
+			probing, cancel := context.WithTimeout(limited, geth.ReadTimeout/4)
+			defer cancel()
+			_, err := r.client.BlockAt(probing, "latest")
+			wasWorking.Store(err == nil)
+		}).Stop()
+		result, err = r.read(limited, shown, method, params...)
+		if err != nil && limited.Err() != nil && ctx.Err() == nil && wasWorking.Load() {
+			return errReadTimeout
+		}
+		return err
+	})
+	return result, err
+}

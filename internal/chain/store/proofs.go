@@ -1,0 +1,120 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/chain/machine"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+)
+
+// maxProofBytes bounds what is read of a file that may be damaged.
+const maxProofBytes = 4096
+
+// A proofFile keeps the newest protocol.Attestation or protocol.Voucher, so that a chain that has restarted can still
+// prove how far the record or the promises went. It is overwritten in place. A torn write leaves a claim without a
+// proof, which matters only if the replicas' logs end before it.
+type proofFile[T any] struct {
+	path   string
+	newest atomic.Pointer[T]
+
+	mutex   sync.Mutex
+	written *T
+	durable *T // the last that this process has fsynced
+}
+
+func loadProof[T any](dataDir, name string) *proofFile[T] {
+	f := &proofFile[T]{path: filepath.Join(dataDir, name)}
+	file, err := os.Open(f.path)
+	if err != nil {
+		return f
+	}
+	defer file.Close()
+	if stored := new(T); rlp.NewStream(file, maxProofBytes).Decode(stored) == nil {
+		f.written = stored
+		f.newest.Store(stored)
+	}
+	return f
+}
+
+// save writes the newest proof, and fsyncs it if durably is set.
+func (f *proofFile[T]) save(durably bool) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	newest := f.newest.Load()
+	if newest == f.durable || (newest == f.written && !durably) {
+		return nil
+	}
+	f.written = newest
+	encoded, err := rlp.EncodeToBytes(newest)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(encoded); err == nil && durably {
+		if err = file.Sync(); err == nil && f.durable == nil {
+			err = disk.OS.SyncDir(filepath.Dir(f.path))
+		}
+		if err == nil {
+			f.durable = newest
+		}
+	}
+	return errors.Join(err, file.Close())
+}
+
+// Proofs returns what the disk has kept of the chain's evidence.
+func (d *Store) Proofs() machine.Proofs {
+	p := machine.Proofs{Attestation: d.attestation.newest.Load(), Voucher: d.voucher.newest.Load()}
+	if marks := d.ages.marks; len(marks) > 0 {
+		p.Height = marks[len(marks)-1].Height
+	}
+	return p
+}
+
+// SavedAttestation returns the attestation in a data directory that no Store has open, or nil.
+func SavedAttestation(dataDir string) *protocol.Attestation {
+	return loadProof[protocol.Attestation](dataDir, "attestation").newest.Load()
+}
+
+// SavingAttestations passes a peer's messages to receive only once their newest attestation is durable. So the chain
+// shows no block as final that it could not prove after a crash.
+func (d *Store) SavingAttestations(receive func(string, []any) []any) func(string, []any) []any {
+	return func(from string, messages []any) []any {
+		if !d.saveAttestations(messages) {
+			return nil // The node is stopping.
+		}
+		return receive(from, messages)
+	}
+}
+
+func (d *Store) saveAttestations(messages []any) (ok bool) {
+	hasStatus := false
+	for _, message := range messages {
+		if relayed, isRelayed := message.(*protocol.RelayedSettlementStatus); isRelayed {
+			message = relayed.Status
+		}
+		if status, isStatus := message.(*protocol.SettlementStatus); isStatus {
+			hasStatus = true
+			d.keepIfNewest(status.Attestation)
+		}
+	}
+	return !hasStatus || d.failOnError(d.attestation.save(true))
+}
+
+func (d *Store) keepIfNewest(a *protocol.Attestation) {
+	for a != nil {
+		known := d.attestation.newest.Load()
+		if (known != nil && known.Height >= a.Height) || d.attestation.newest.CompareAndSwap(known, a) {
+			return
+		}
+	}
+}

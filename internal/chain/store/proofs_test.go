@@ -1,0 +1,44 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	. "github.com/keelhaul/keelhaul/internal/chain/chaintest"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+)
+
+func TestAChainSavesItsAttestationBeforeItShowsAFinalBlock(t *testing.T) {
+	r, d := newPrunableStore(t)
+	defer d.log.Close()
+	status := func(height uint64) *protocol.SettlementStatus {
+		return &protocol.SettlementStatus{Height: height, Attestation: &protocol.Attestation{Height: height}}
+	}
+	var onDisk, synced uint64
+	receive := d.SavingAttestations(func(string, []any) []any {
+		if a := loadProof[protocol.Attestation](r.dir, "attestation").newest.Load(); a != nil && d.attestation.durable != nil {
+			onDisk, synced = a.Height, d.attestation.durable.Height
+		}
+		return nil
+	})
+	for _, step := range []struct {
+		message any
+		height  uint64
+	}{{status(7), 7}, {&protocol.RelayedSettlementStatus{Status: status(9)}, 9}, {status(8), 9}} {
+		receive("settlement-1", []any{step.message})
+		Want(t, "the height on the disk", onDisk, step.height)
+		Want(t, "the height that is fsynced", synced, step.height)
+	}
+}
+
+func TestTheVoucherOfTheLastLegsOutlastsARestart(t *testing.T) {
+	r, d := newPrunableStore(t)
+	r.NoteAcknowledging(&protocol.Legs{Sequence: 2, VoucherTag: []byte{1}})
+	d.Follow(r.Now, r.Chain)
+	Want(t, "error", errors.Join(d.voucher.save(true), d.Close()), nil)
+	d, _, err := r.open(0)
+	Want(t, "error", err, nil)
+	defer d.Close()
+	Want(t, "the sequence number", d.Proofs().Voucher.Sequence, 2)
+	Want(t, "the tag", string(d.Proofs().Voucher.Tag), "\x01")
+}

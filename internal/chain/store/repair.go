@@ -1,0 +1,26 @@
+package store
+
+import (
+	"context"
+
+	"github.com/keelhaul/keelhaul/internal/rollup/copies"
+)
+
+// repairHistory fetches the retained blocks that are damaged or missing, while the chain runs.
+func (d *Store) repairHistory(ctx context.Context, repairer *copies.Repairer) error {
+	losses, final := d.Blocks.Losses(), *d.final.Load()
+	err := repairer.Repair(ctx, 0, final)
+	if err == nil {
+		err = d.fillIndex(ctx, repairer.Peers())
+	}
+	if err == nil && !d.History.IsRepaired() && d.Blocks.Oldest() > max(d.History.Kept.Block(), 1) {
+		d.History.Kept.NotePeers(repairer.PeersFloor(ctx))
+	}
+	if d.History.IsWholeAfter(final.Number) && err == nil {
+		d.History.NoteRepaired(losses)
+	}
+	if copies.IsDiskError(err) {
+		return err
+	}
+	return nil
+}
