@@ -44,6 +44,11 @@ var (
 	// rollup is the store of a chain's blocks, which the chain and the keepers of its copies share.
 	rollup = set{"internal/rollup/..."}
 
+	// logParts are the packages on which a replica of package raftlog stands.
+	logStorage = set{"internal/platform/raftlog/storage"}
+	logRules   = set{"internal/platform/raftlog/voting", "internal/platform/raftlog/leadership"}
+	logParts   = slices.Concat(logStorage, logRules)
+
 	// The public packages must build on every operating system, so they may import only these internal packages.
 	portable = set{
 		"internal/core/genesis",
@@ -170,6 +175,21 @@ var rules = []rule{
 		name:     "the pure state machines do no I/O and read no clock",
 		packages: pure, forbidden: inputAndOutput,
 		example: [2]string{"internal/core/protocol", "internal/platform/config"},
+	},
+	{
+		name:     "the parts of the replicated log import neither the replica nor each other",
+		packages: logParts, forbidden: set{"internal/platform/raftlog/..."},
+		example: [2]string{"internal/platform/raftlog/voting", "internal/platform/raftlog/leadership"},
+	},
+	{
+		name:     "the rules of voting and of leadership know no raft, do no I/O and read no clock",
+		packages: logRules, forbidden: slices.Concat(inputAndOutput, set{"go.etcd.io/..."}),
+		example: [2]string{"internal/platform/raftlog/leadership", "go.etcd.io/raft/v3"},
+	},
+	{
+		name:     "the storage of the replicated log talks to no peer",
+		packages: logStorage, forbidden: set{"internal/platform/transport/...", "internal/platform/node/..."},
+		example: [2]string{"internal/platform/raftlog/storage", "internal/platform/transport"},
 	},
 	{
 		name:     "the public packages import no server code",

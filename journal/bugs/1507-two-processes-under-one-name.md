@@ -7,7 +7,7 @@
   another majority.
 - **Fix:** Only the process with the latest recovery barrier holds a name. Envelopes spread the holders ahead of that
   barrier. Replicas ignore the Raft messages, permits and log ends of an earlier process, which stops once it hears of
-  its successor. `internal/platform/raftlog/names.go` has the argument. In a first version, the simulation's late
+  its successor. `internal/platform/raftlog/voting/holders.go` has the argument. In a first version, the simulation's late
   messages of a dead process took the name from the live one.
 - **Cost:** Two numbers in each envelope, and up to a round trip before a restarted replica gets its barrier. A process
   of release 4 is not checked.

@@ -21,10 +21,8 @@ type Advice struct {
 
 // Advise replaces the last advice. An election that only waited for the end of a doubt is won within the call.
 func (r *Replica) Advise(advice Advice) {
-	r.advice, r.reach = advice, Reach{Gateways: 1}
-	if advice.Reach != nil {
-		r.reach = *advice.Reach
-	}
+	r.advice = advice
+	r.judge.Advise(advice.Reach, advice.UnfitToLead)
 	r.advanceTerm(advice.Term)
 	if r.tally.delayed && !advice.LogInDoubt {
 		r.step(r.tally.grants[r.id-1], !r.trusted)

@@ -105,14 +105,14 @@ func (r *Replica) someFollowerCatchesUp() (some bool) {
 	leads := r.raft.BasicStatus().RaftState == raft.StateLeader
 	for i := range r.peers {
 		p := &r.peers[i]
-		p.needsOld = p.needsOld && leads && !r.isLost(p.silence) && r.progressOf(uint64(i+1)).Match+1 < r.store.First()
+		p.needsOld = p.needsOld && leads && !r.isLost(p.Silence) && r.progressOf(uint64(i+1)).Match+1 < r.store.First()
 		some = some || p.needsOld
 	}
 	return some
 }
 
 // catchUpTimeout returns how long a follower may go without acknowledging old entries before they count as lost.
-func (r *Replica) catchUpTimeout() time.Duration { return electionsUntilLost * r.ElectionTimeout }
+func (r *Replica) catchUpTimeout() time.Duration { return r.links.LostAfter() }
 
 // noteRejection ends a catch-up whose entries the follower has rejected. Raft itself ignores a rejection while it waits
 // for a snapshot to be delivered.

@@ -83,7 +83,7 @@ func (r *Replica) advanceCheckpoints() {
 // host also checks the transfer itself, since a transfer that fills the link can delay the source's other messages.
 func (r *Replica) watchFetch() {
 	limit := 2 * r.ElectionTimeout
-	if r.fetching && r.peers[slices.Index(r.Members, r.source)].silence > limit {
+	if r.fetching && r.peers[slices.Index(r.Members, r.source)].Silence > limit {
 		r.host.CancelStalledFetch(limit)
 	}
 }
@@ -150,7 +150,7 @@ func (r *Replica) handleMsgSnap(m *pb.Message) {
 func (r *Replica) chooseSource(msgSnap *pb.Message) string {
 	for i, p := range r.peers {
 		follows := p.canLead && p.term == msgSnap.GetTerm() && uint64(i+1) != msgSnap.GetFrom()
-		if follows && p.silence < r.ElectionTimeout && r.fetches%2 == 1 {
+		if follows && p.Silence < r.ElectionTimeout && r.fetches%2 == 1 {
 			return r.Members[i]
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/leadership"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
 
@@ -143,14 +144,14 @@ func TestAFetchIsCancelledOnlyOnceItsSourceFallsSilent(t *testing.T) {
 	f, at := newFollower(t), EntryID{Index: 100, Term: 1}
 	for range 100 {
 		f.deliverMsgSnap(1, 1, at)
-		f.Tick(f.now.Add(f.ElectionTimeout / heartbeatsPerElection))
+		f.Tick(f.now.Add(f.ElectionTimeout / leadership.HeartbeatsPerElection))
 	}
 	if f.fetches != 1 || f.cancels > 0 {
 		t.Fatalf("with a live source, there were %d fetches and %d cancellations", f.fetches, f.cancels)
 	}
-	for range 3 * heartbeatsPerElection {
+	for range 3 * leadership.HeartbeatsPerElection {
 		f.deliverMsgSnap(3, 2, at)
-		f.Tick(f.now.Add(f.ElectionTimeout / heartbeatsPerElection))
+		f.Tick(f.now.Add(f.ElectionTimeout / leadership.HeartbeatsPerElection))
 	}
 	if f.cancels == 0 {
 		t.Fatal("the follower still waits for a source that has been silent for three election timeouts")

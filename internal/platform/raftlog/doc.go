@@ -15,26 +15,26 @@
 //   - Clocks decide when things happen, but never what is committed.
 //   - The replica's goroutine never touches the disk.
 //
-// # Files
+// # Packages and files
 //
-// Read the files in this order:
+// Three packages know nothing of a Replica, or of each other. Package storage has the entries' format, the log in memory
+// and the files. Package voting says whose vote counts. Package leadership says when to campaign and to make way.
+//
+// A state machine steers elections with one [Advice]. It reads [Position], [Trust], [Timing] and [Contact] as values.
+//
+// Read this package's files in this order:
 //
 //   - replica.go defines Replica and its two interfaces, StateMachine and Host, and has the loop that drives raft.
-//   - messages.go receives and sends messages, each in an envelope that carries the sender's status.
+//   - messages.go receives and sends messages, each in an envelope that carries the sender's status. peers.go keeps that.
 //   - persist.go queues writes, and holds back votes and acknowledgements until those writes are durable.
-//   - store.go is the part of the log that is in memory, which is all that raft sees.
-//   - trust.go decides when a restarted replica may count toward a quorum again.
-//   - names.go lets only one process count under each name.
-//   - members.go keeps the list of replicas, change.go changes it, and admin.go takes the operator's orders to do so.
-//     nonvoters.go guards a unanimous election against a list that has gone back.
-//   - links.go measures round trips and jitter, and election.go has the heartbeats and the timers that follow them.
-//   - judge.go has the rule by which a leader makes way, handover.go transfers the leadership, and readiness.go says
-//     whether a replica could take it.
-//   - sharing.go serves a state machine whose leader leaves work to its followers.
+//   - trust.go has the recovery barriers, by which a restarted replica comes to count toward a quorum again.
+//   - votes.go, nonvoters.go and holders.go apply package voting, and advice.go takes the state machine's part.
+//   - members.go keeps the list of replicas, listchanges.go changes it, and listrequests.go takes the operator's orders.
+//   - tick.go applies package leadership, handover.go transfers the lead, and readiness.go says who could take it.
+//   - followerwork.go serves a state machine whose leader leaves work to its followers.
 //   - catchup.go sends a lagging follower the entries that the leader has only on disk.
 //   - checkpoint.go schedules the replica's checkpoints, and fetches a peer's when entries are not enough.
-//   - files.go stores the log, the hard state and the checkpoints in a directory.
-//   - host.go is the Host of a real node, and logger.go passes raft's log lines to that node's logger.
+//   - nodehost.go is the Host of a real node, and logger.go passes raft's log lines to that node's logger.
 //
 // # Departures from etcd raft's documented contract
 //
@@ -60,16 +60,16 @@
 //  4. A follower fetches a peer's newest checkpoint, which may end at another index than the leader's MsgSnap named.
 //     The follower rewrites the MsgSnap to that index before raft sees it, so raft acknowledges that index
 //     (checkpoint.go). This relies on the leader accepting the acknowledgement of any index.
-//  5. advanceTerm raises the term with a MsgAppResp that the replica sends itself (trust.go). This relies on
+//  5. advanceTerm raises the term with a MsgAppResp that the replica sends itself (votes.go). This relies on
 //     raft taking the higher term of any such message.
 //  6. Nobody calls Tick. Followers keep their own timer, and call ForgetLeader and Campaign. A leader gives raft the
-//     MsgBeat and MsgCheckQuorum that its timers would have made, and ends a transfer by one to itself (election.go).
+//     MsgBeat and MsgCheckQuorum that its timers would have made, and ends a transfer by one to itself (tick.go).
 //     This relies on a follower granting a pre-vote exactly when it has forgotten its leader, on raft taking those
 //     messages from a local thread, and on two checks in a row ending a term.
-//  7. The votes of suspect replicas are held back, and given to raft together with all the other votes (trust.go). This
+//  7. The votes of suspect replicas are held back, and given to raft together with all the other votes (votes.go). This
 //     relies on raft ignoring a vote that it has counted already, and on a candidate's own vote being a message like
 //     the others.
-//  8. The commit index is never stored, so a restart takes it back to the checkpoint (store.go). This relies on raft
+//  8. The commit index is never stored, so a restart takes it back to the checkpoint (storage.Memory). This relies on raft
 //     accepting a log that goes beyond the commit index, and learning the index again from a leader.
 //  9. A MsgSnap carries no state, and only asks the follower to fetch a checkpoint. The leader reports each MsgSnap to
 //     raft as failed at once, so that raft repeats the request until the follower has the checkpoint (messages.go).
@@ -78,15 +78,15 @@
 //     reached the term refuses the candidate with a MsgPreVoteResp that raft did not make (trust.go). This relies on
 //     the candidate taking the higher term of that refusal, whether it asked for a pre-vote or for a vote.
 //  11. There is no Bootstrap and no first snapshot: the Storage names the founders, and its log begins at index 1
-//     (store.go). This relies on raft electing a leader from empty logs, and on raft's own entries being plain and
+//     (storage.Memory). This relies on raft electing a leader from empty logs, and on raft's own entries being plain and
 //     empty.
 //  12. Propose lets its caller reuse the data at once (replica.go). This relies on raft copying a proposal.
-//  13. A busy leader sends heartbeats that raft did not make, and that name no commit index (election.go). This relies
+//  13. A busy leader sends heartbeats that raft did not make, and that name no commit index (tick.go). This relies
 //     on a follower keeping its own commit index, and on the leader's raft accepting responses to heartbeats that it
 //     did not send.
 //  14. The log holds no ConfChange. A replica calls ApplyConfChange whenever the last list in its log changes, even
 //     back, and numbers the replicas in its own way (members.go). This relies on raft obeying such a call at once, and
 //     on a replica voting for and following one that its configuration lacks.
 //  15. A follower whose state machine has heard of a commit gives raft a heartbeat in the leader's name, and drops the
-//     response (sharing.go). This relies on raft taking that commit index, and on the response repeating the context.
+//     response (followerwork.go). This relies on raft taking that commit index, and on the response repeating the context.
 package raftlog

@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/leadership"
 )
 
 // HandOverPatience is the extra time that an operator gives the successor's disk: a write in progress, and one more.
@@ -40,10 +42,24 @@ func (r *Replica) HandOver(to string, extraTime time.Duration) error {
 	return nil
 }
 
+// makeWay carries out the judge's ruling, if there is one.
+func (r *Replica) makeWay(ruling *leadership.Ruling) {
+	if ruling == nil {
+		return
+	}
+	r.Log.Warn("handing over: another replica would deliver more; check this machine",
+		append([]any{"to", r.Members[ruling.Successor-1]}, ruling.Evidence...)...)
+	if ruling.StepsDown {
+		r.stepDown()
+	} else {
+		r.startHandOver(ruling.Successor, 0)
+	}
+}
+
 // couldSucceed reports whether a peer could take over from this leader at once.
 func (r *Replica) couldSucceed(id uint64) bool {
 	p := r.peer(id)
-	isReady := id != r.id && r.isVoter(id) && p.canLead && !r.isLost(p.silence)
+	isReady := id != r.id && r.isVoter(id) && p.canLead && !r.isLost(p.Silence)
 	return isReady && r.progressOf(id).Match+maxLagEntries >= r.store.Last()
 }
 
@@ -56,7 +72,7 @@ func (r *Replica) startHandOver(to uint64, extraTime time.Duration) {
 }
 
 // handOverTime returns how long a hand-over may take.
-func (r *Replica) handOverTime() time.Duration { return 2 * (r.ElectionTimeout + r.roundTrip) }
+func (r *Replica) handOverTime() time.Duration { return 2 * (r.ElectionTimeout + r.Timing().RoundTrip) }
 
 // PrepareToStop prepares a replica for a graceful shutdown, and is meant to be called until it returns true. A leader
 // tries to hand over in each call. PrepareToStop returns true once the replica can stop without costing the others an
@@ -74,5 +90,5 @@ func (r *Replica) PrepareToStop() bool {
 	}
 	// A replica that has just handed over stays until it knows the new leader, because the successor may need its vote.
 	// It waits for at most one election timeout. Any other follower may stop at once.
-	return s.Lead != raft.None || r.lastLeader != r.id || r.silence > r.ElectionTimeout
+	return s.Lead != raft.None || r.timer.LastLeader() != r.Self || r.timer.Silence() > r.ElectionTimeout
 }

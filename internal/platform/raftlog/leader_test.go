@@ -317,6 +317,7 @@ func TestAPatientHandOverWaitsForASlowDiskButNotForEver(t *testing.T) {
 	e.acknowledge(2, 9)
 	e.peer(2).canLead = true
 	e.ElectionTimeout = 120 * time.Millisecond
+	e.links.ElectionTimeout = e.ElectionTimeout
 	if err := e.HandOver("second", HandOverPatience); err != nil {
 		t.Fatal(err)
 	}

@@ -12,11 +12,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/voting"
 )
 
 // The list of replicas is part of the log. It is Config.Members until a list entry replaces it. As in section 4.1 of
 // the Raft thesis, a replica obeys the last list in its log, committed or not, and a leader changes one replica at a
-// time (change.go). So the list does not depend on the commit index, which no disk holds. A checkpoint carries the list
+// time (listchanges.go). So the list does not depend on the commit index, which no disk holds. A checkpoint carries the list
 // as of its last entry.
 //
 // Replicas know each other by name. A raft ID is only this process's number for a name, and messages are renumbered as
@@ -24,7 +25,7 @@ import (
 
 const (
 	// maxKnownReplicas bounds the names that one process can number.
-	maxKnownReplicas = 128
+	maxKnownReplicas = voting.MaxNames
 	// placeholderID is the raft ID of a voter that does not exist; see forgetProgress.
 	placeholderID = maxKnownReplicas + 1
 )
@@ -70,7 +71,7 @@ func (r *Replica) idOf(name string) uint64 {
 		return uint64(i + 1)
 	}
 	r.Members = append(slices.Clip(r.Members), name)
-	r.peers = append(r.peers, peer{}) // The capacity suffices, so pointers to the other peers stay valid.
+	r.peers = append(r.peers, peer{Link: r.links.Add()}) // The capacity suffices, so pointers to the other peers stay valid.
 	r.tally = voteTally{}
 	return uint64(len(r.Members))
 }
@@ -111,6 +112,8 @@ func (r *Replica) obey(list *protocol.ReplicaList) {
 		}
 		r.peer(id).canLead = false
 	}
+	r.links.SetVoters(r.store.Members.Voters)
+	r.timer.SetVoters(list.Voters)
 }
 
 // DigestOf returns a number other than 0 that stands for a list of names.

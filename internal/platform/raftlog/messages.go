@@ -30,7 +30,7 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 	case *protocol.Disconnected:
 		r.peer(id).canLead = false
 		r.peer(id).voting = false
-		r.peer(id).silence = electionsUntilLost * r.ElectionTimeout
+		r.peer(id).Silence = r.links.LostAfter()
 		r.expireLeader(id)
 	case *protocol.Raft:
 		if !r.Admits(from, message) {
@@ -150,7 +150,7 @@ func (r *Replica) stepFiltered(m *pb.Message) {
 	s := r.raft.BasicStatus()
 	fromLeader := s.Lead == m.GetFrom() && s.GetTerm() == m.GetTerm()
 	if fromLeader && m.GetType() != pb.MsgPreVote {
-		r.resetElectionTimer(s.Lead)
+		r.timer.HearLeader(r.Members[s.Lead-1])
 	}
 }
 
@@ -190,7 +190,7 @@ func (r *Replica) send(m addressed) {
 	}
 	if m.GetType() == pb.MsgApp {
 		p := r.peer(m.GetTo())
-		halfHeartbeat := r.heartbeatInterval() / 2
+		halfHeartbeat := r.links.HeartbeatInterval() / 2
 		if len(m.Entries) > 0 {
 			p.entriesSentAt = r.now
 		} else if r.now.Sub(p.entriesSentAt) < halfHeartbeat {
@@ -215,14 +215,19 @@ func (r *Replica) send(m addressed) {
 func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries ...protocol.Entry) {
 	s := r.raft.BasicStatus()
 	durable := r.durableEntry()
-	r.host.Send(r.Members[to-1], r.addMeasurements(r.peer(to), r.addHolders(r.peer(to), &protocol.Raft{
+	p := r.peer(to)
+	envelope := &protocol.Raft{
 		LogID:       r.LogID,
 		Incarnation: r.incarnation, ToIncarnation: toIncarnation, Suspect: !r.trusted,
 		CanLead: r.canLead(), Leading: s.RaftState == raft.StateLeader && !r.isCutOff,
 		Voting: r.unsyncedVotes > 0,
 		Term:   s.GetTerm(), Commit: s.GetCommit(),
 		DurableIndex: durable.Index, DurableTerm: durable.Term, Installed: r.installed, Watermark: r.watermark,
-		ListDigest: r.digest, NonVoter: !r.isVoter(r.id), ToTerm: r.peer(to).term,
+		ListDigest: r.digest, NonVoter: !r.isVoter(r.id), ToTerm: p.term,
 		Message: message, Entries: entries,
-	})))
+	}
+	r.addHolders(p, envelope)
+	r.links.Stamp(r.now, p.Link, envelope)
+	r.judge.Stamp(p.Link, envelope)
+	r.host.Send(r.Members[to-1], envelope)
 }

@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/voting"
 )
 
 // If the disks of all voters have gone back, so has their list, and they could elect one of themselves although a
@@ -13,19 +14,21 @@ import (
 // also needs the consent of every other peer. Such a peer can hold up an election, but never help to win one. Package
 // model shows what goes wrong without each condition in this file.
 
-// nonVotersConsent reports whether the peers without a vote let the present round of this replica's campaign count as
-// unanimous.
-func (r *Replica) nonVotersConsent() bool {
+// appendNonVoters appends the peers without a vote, as they stand in the present round of this replica's campaign.
+func (r *Replica) appendNonVoters(all []voting.Participant) []voting.Participant {
 	for _, name := range r.others {
 		p := r.peer(r.idOf(name))
-		isHeard := p.incarnation != 0 && !r.isLost(p.silence)
+		isHeard := p.incarnation != 0 && !r.isLost(p.Silence)
 		// Only a status that was sent after the campaign began covers all that the voters may have lost.
 		isFresh := r.tally.kind == pb.MsgPreVoteResp || p.seenTerm >= r.tally.term
-		if !r.list.Votes(name) && (!isHeard || !isFresh || p.term >= r.tally.term) {
-			return false
+		if !r.list.Votes(name) {
+			all = append(all, voting.Participant{Consents: isHeard && isFresh && p.term < r.tally.term})
 		}
 	}
-	return !r.hasOutdatedList()
+	if r.hasOutdatedList() { // The peer with the better log objects, whether or not the configuration has it.
+		all = append(all, voting.Participant{})
+	}
+	return all
 }
 
 // hearNonVoter lets a replica that needs a unanimous election act on the status of a peer without a vote. That peer may
@@ -46,7 +49,7 @@ func (r *Replica) hearNonVoter(p *peer) {
 func (r *Replica) hasOutdatedList() bool {
 	for i := range r.peers {
 		p := &r.peers[i]
-		isRival := p.incarnation != 0 && !r.isLost(p.silence) && p.votesByOwnList && p.listDigest != r.digest
+		isRival := p.incarnation != 0 && !r.isLost(p.Silence) && p.votesByOwnList && p.listDigest != r.digest
 		if isRival && protocol.Basis(r.lastEntry()).Before(protocol.Basis(p.durable)) {
 			return true
 		}
@@ -62,7 +65,7 @@ func (r *Replica) missingVoter() (name string) {
 	}
 	for _, other := range r.others {
 		p := r.peer(r.idOf(other))
-		switch isHeard := p.incarnation != 0 && !r.isLost(p.silence); {
+		switch isHeard := p.incarnation != 0 && !r.isLost(p.Silence); {
 		case slices.Contains(r.configured, other) && (!isHeard || !p.suspect):
 			return ""
 		case !isHeard:

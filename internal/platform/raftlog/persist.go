@@ -104,7 +104,7 @@ func (r *Replica) Synced(now time.Time, count int) {
 	done := r.writes[:count]
 	r.writes = r.writes[count:]
 	if count > 0 {
-		r.ownWrites.add(done[0].since, now)
+		r.links.NoteWrite(done[0].since, now)
 	}
 	for _, w := range done {
 		r.unsyncedBytes -= w.bytes
@@ -130,7 +130,7 @@ func (r *Replica) durableIndex() uint64 {
 func (r *Replica) respond(responses []addressed) {
 	for _, response := range responses {
 		if isVote(response.Message) && !response.GetReject() {
-			r.noteGrantedVote(response.GetTo())
+			r.timer.NoteVote(r.now, r.Members[response.GetTo()-1])
 		}
 		if response.GetTo() == r.id {
 			r.step(response.Message, !r.trusted)

@@ -7,6 +7,8 @@ const (
 	slowDiskThreshold = time.Second
 	// maxLagEntries is the most entries by which a replica may lag and still be able to serve at once as leader.
 	maxLagEntries = 256
+	// longSilence is the least silence of a peer that the operator is told of.
+	longSilence = 2 * time.Second
 )
 
 // diskDelay returns for how long the oldest pending write has waited.
@@ -28,7 +30,7 @@ func (r *Replica) behind() bool {
 // log.
 func (r *Replica) Current() bool {
 	nearLeader := r.leaderCommit <= r.applied.Index+maxLagEntries
-	inTouch := !r.isLost(r.silence) && !r.unheard
+	inTouch := !r.isLost(r.timer.Silence()) && !r.unheard
 	keepsUp := nearLeader && inTouch
 	return r.CaughtUp() && !r.behind() && keepsUp
 }
@@ -62,10 +64,10 @@ func (r *Replica) Contact() Contact {
 		if name == r.Self {
 			continue
 		}
-		if p.canLead && p.silence < r.ElectionTimeout && p.durable.Index+maxUnwrittenEntries >= r.applied.Index {
+		if p.canLead && p.Silence < r.ElectionTimeout && p.durable.Index+maxUnwrittenEntries >= r.applied.Index {
 			c.Prompt = append(c.Prompt, name)
 		}
-		if r.isVoter(uint64(i+1)) && p.silence >= longSilence && r.isLost(p.silence) {
+		if r.isVoter(uint64(i+1)) && p.Silence >= longSilence && r.isLost(p.Silence) {
 			c.Unheard = append(c.Unheard, name)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/leadership"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
 
@@ -80,7 +82,7 @@ type Config struct {
 	// ElectionTimeout is the least time that a follower goes without a message from the leader before it campaigns.
 	ElectionTimeout time.Duration
 	// TolerableDelay is how much a leader's links, disk and processors may add to a commit before it makes way for a
-	// replica that would do much better. See judge.go.
+	// replica that would do much better. See leadership.Judge.
 	TolerableDelay time.Duration
 
 	// CheckpointEvery and CheckpointBytes say when a checkpoint is due: when the last one is CheckpointEvery old, or
@@ -119,14 +121,12 @@ type Replica struct {
 	machine StateMachine
 	raft    *raft.RawNode
 	store   *storage.Memory
-	random  *rand.Rand
 	now     time.Time // now is the latest time that the caller has passed in.
 
 	advice Advice // advice is the last that Advise was given.
 
 	membership
 	trust
-	names
 	timers
 	checkpoints
 
@@ -147,13 +147,18 @@ func New(now time.Time, c Config, stored storage.Stored, host Host, machine Stat
 		now:     now,
 		applied: stored.Checkpoint,
 	}
-	r.trust = trust{trusted: c.Founder, peers: make([]peer, len(c.Members), maxKnownReplicas)}
-	r.id = r.idOf(c.Self)
-	r.random = rand.New(rand.NewPCG(c.Seed, r.id))
+	if !slices.Contains(r.Members, c.Self) {
+		r.Members = append(slices.Clip(r.Members), c.Self)
+	}
+	r.id = uint64(slices.Index(r.Members, c.Self) + 1)
+	random := rand.New(rand.NewPCG(c.Seed, r.id))
 	// The incarnation is made odd so that it is never 0, which stands for an unknown incarnation.
-	r.incarnation = r.random.Uint64() | 1
-	r.lastTick = now
-	r.reach.Gateways = 1
+	r.trust = trust{incarnation: random.Uint64() | 1, trusted: c.Founder, peers: make([]peer, 0, maxKnownReplicas)}
+	r.links = leadership.NewLinks(now, leadership.Limits{ElectionTimeout: c.ElectionTimeout, TolerableDelay: c.TolerableDelay}, r.id)
+	r.timer, r.judge = leadership.NewTimer(r.links, random, c.Self), leadership.NewJudge(r.links)
+	for range r.Members {
+		r.peers = append(r.peers, peer{Link: r.links.Add()})
+	}
 	r.capturedAt = now
 
 	var continues bool
@@ -173,7 +178,7 @@ func New(now time.Time, c Config, stored storage.Stored, host Host, machine Stat
 	}
 	r.configured = c.Members
 	r.obey(r.store.LastList())
-	r.resetElectionTimer(0)
+	r.timer.HearLeader("")
 	return r, nil
 }
 
@@ -181,7 +186,7 @@ func New(now time.Time, c Config, stored storage.Stored, host Host, machine Stat
 func raftConfig(id uint64, store raft.Storage) *raft.Config {
 	return &raft.Config{
 		ID: id, Storage: store,
-		HeartbeatTick: 1, ElectionTick: heartbeatsPerElection, CheckQuorum: true, PreVote: true,
+		HeartbeatTick: 1, ElectionTick: leadership.HeartbeatsPerElection, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: messageBytes, MaxInflightMsgs: 256, MaxInflightBytes: inflightBytes,
 	}

@@ -1,5 +1,7 @@
 package model
 
+import "github.com/keelhaul/keelhaul/internal/platform/raftlog/voting"
+
 // campaign makes a voter a candidate in the next term.
 func (m *Model) campaign(s *state, a, _ int, _ uint8) bool {
 	r := &s.replicas[a]
@@ -23,7 +25,7 @@ func (m *Model) ask(s *state, a, b int, _ uint8) bool {
 	case !isVoter && asked.last().voters.has(b) && asked.isBetterThan(&r.log) && m.Flaw != IgnoresLaterList:
 		return false
 	case !isVoter && (asked.term < r.term || m.Flaw == IgnoresLearnersTerms):
-	case !isVoter || asked.term > r.term || (r.isSuspect && asked.term == r.term):
+	case !isVoter || asked.term > r.term || voting.MayHaveWon(standing(!r.isSuspect), uint64(r.term), uint64(asked.term)):
 		r.reach(asked.term)
 		return true
 	default:
@@ -41,22 +43,40 @@ func (m *Model) ask(s *state, a, b int, _ uint8) bool {
 	return true
 }
 
+func standing(isTrusted bool) voting.Standing {
+	if isTrusted {
+		return voting.Trusted
+	}
+	return voting.Suspect
+}
+
 // countVotes makes a leader of a candidate that has won, if its log has room for the term's first entry.
 func (m *Model) countVotes(s *state, a int) {
 	r := &s.replicas[a]
 	list := r.last()
 	// A replica is awaited until its removal has been committed.
 	configured := (only(m.Replicas) - 1) &^ s.committed.last().removed
-	isUnanimous := (list.voters|configured)&^r.consents == 0
-	hasMajority := !r.isSuspect && r.trustedVotes.isMajorityOf(list.voters)
-	if (!isUnanimous && !hasMajority) || r.length == m.Entries {
+	var buffer [maxReplicas + 1]voting.Participant
+	all := buffer[:0]
+	for id := range m.Replicas {
+		if (list.voters | configured).has(id) {
+			all = append(all, voting.Participant{
+				IsVoter: list.voters.has(id), Standing: standing(r.trustedVotes.has(id)), Consents: (r.consents | r.trustedVotes).has(id),
+			})
+		}
+	}
+	if !r.consents.has(a) { // The candidate has noticed a restart, so this round cannot be unanimous.
+		all = append(all, voting.Participant{})
+	}
+	outcome := voting.Decide(voting.Election{Candidate: standing(!r.isSuspect), Participants: all})
+	if outcome == voting.Open || r.length == m.Entries {
 		return
 	}
 	if r.term >= s.committedIn && !r.holds(&s.committed, s.committed.length) {
 		s.violation = leaderLacksEntry
 	}
 	r.office = office{role: leader, restarted: r.restarted, author: s.restarts*maxReplicas + uint8(a)}
-	if isUnanimous {
+	if outcome == voting.WonUnanimously {
 		r.cleared = list.voters
 	}
 	m.propose(s, a, a, 0)

@@ -1,4 +1,4 @@
-package raftlog
+package leadership
 
 import (
 	"testing"
@@ -7,7 +7,7 @@ import (
 
 // The simulation cannot play these boundaries, because its disks add to every round trip.
 func TestALeaderIsOutbidExactlyBeyondTheTolerableDelayAndTwiceAnothers(t *testing.T) {
-	r := &Replica{Config: Config{TolerableDelay: time.Second}}
+	r := NewJudge(&Links{Limits: Limits{TolerableDelay: time.Second}})
 	for _, c := range []struct{ leader, challenger time.Duration }{{time.Second, 0}, {2 * time.Second, time.Second}} {
 		challenger := offer{isFit: true, gateways: 1, delay: c.challenger}
 		for beyond, want := range map[time.Duration]bool{0: false, time.Microsecond: true} {
@@ -19,7 +19,7 @@ func TestALeaderIsOutbidExactlyBeyondTheTolerableDelayAndTwiceAnothers(t *testin
 }
 
 func TestADamagedLeaderGivesUpNoGateway(t *testing.T) {
-	r := &Replica{Config: Config{TolerableDelay: 450 * time.Millisecond}}
+	r := NewJudge(&Links{Limits: Limits{TolerableDelay: 450 * time.Millisecond}})
 	r.reach = Reach{Delay: time.Millisecond, IsDamaged: true}
 	for _, gateways := range []uint64{2, 10} {
 		damaged := offer{isFit: true, gateways: gateways, delay: r.damageDelay(true)}

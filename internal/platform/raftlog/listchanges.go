@@ -107,7 +107,7 @@ func (r *Replica) checkChange(c Change) error {
 // isHealthy reports whether a replica is this leader, or keeps up with it and could take over.
 func (r *Replica) isHealthy(name string) bool {
 	p := r.peer(r.idOf(name))
-	return name == r.Self || (p.isFit && !p.suspect && p.term == r.Term() && !r.isLost(p.silence) && r.isNear(p))
+	return name == r.Self || (p.isFit && !p.suspect && p.term == r.Term() && !r.isLost(p.Silence) && r.isNear(p))
 }
 
 // changeList starts a change, unless checkChange refuses it. The change is complete once it IsDoneIn the list of a

@@ -1,0 +1,98 @@
+// Package voting says whose vote counts. It is pure: its functions are given all that they judge, so a replica and the
+// exhaustive searches in package model run the same rules.
+//
+// Raft is safe only if a replica remembers its votes and acknowledgements, and a disk that was emptied, restored or cut
+// short has forgotten some. So a replica's vote counts by its [Standing], and [Decide] says who has won. [Holders] lets
+// only one process count under each name.
+package voting
+
+// A Standing is how far a replica's memory can be relied on.
+type Standing uint8
+
+const (
+	// Suspect is a replica that may have forgotten votes and acknowledgements. Every replica starts as one.
+	Suspect Standing = iota
+	// Trusted is a replica whose disk holds an entry that the others committed after its start.
+	Trusted
+)
+
+// A Participant is a replica as a candidate sees it in one round of its campaign.
+type Participant struct {
+	// IsVoter says that the candidate's list has the replica among its voters.
+	IsVoter  bool
+	Standing Standing
+	// Consents says that a voter has granted its vote, or that any other replica has been heard and does not object.
+	Consents bool
+}
+
+// An Election is one round, pre-vote or vote, of a campaign.
+type Election struct {
+	Candidate Standing
+	// Participants has the voters, the candidate included, and all other replicas that have not been removed. If the disks
+	// of all voters have gone back, so has their list, and one of the others may have become a voter since.
+	Participants []Participant
+	// LogInDoubt says that something outside the log fears that the candidate's log lacks committed entries.
+	LogInDoubt bool
+}
+
+// An Outcome is the state of an Election.
+type Outcome uint8
+
+const (
+	// Open means that nobody has won.
+	Open Outcome = iota
+	// HeldByDoubt means that only LogInDoubt keeps the candidate from winning. It then has the best log.
+	HeldByDoubt
+	// WonByTrusted is Raft's own victory: the candidate and a majority for it are trusted.
+	WonByTrusted
+	// WonUnanimously means that every participant consents. Only the best surviving log wins that way, in a term above
+	// every surviving term. The winner may replicate to its voters while they are suspect.
+	WonUnanimously
+)
+
+// Counts reports whether a vote counts toward WonByTrusted.
+func Counts(candidate, voter Standing) bool { return candidate == Trusted && voter == Trusted }
+
+// Decide says who may lead.
+//
+// Even the best log may lack committed entries. Its winner would write entries of a new term, and so make that log better
+// than a newer disk that turns up later. So a doubt holds up an election that the trusted voters could not decide.
+func Decide(e Election) Outcome {
+	isUnanimous := true
+	for _, p := range e.Participants {
+		isUnanimous = isUnanimous && p.Consents
+	}
+	switch {
+	case isUnanimous && e.LogInDoubt && TooFewTrusted(e.Participants):
+		return HeldByDoubt
+	case isUnanimous:
+		return WonUnanimously
+	case isMajority(e.Participants, func(p Participant) bool { return p.Consents && Counts(e.Candidate, p.Standing) }):
+		return WonByTrusted
+	}
+	return Open
+}
+
+// TooFewTrusted reports whether the trusted voters are no majority.
+func TooFewTrusted(all []Participant) bool {
+	return !isMajority(all, func(p Participant) bool { return p.Standing == Trusted })
+}
+
+// isMajority reports whether something is true of most voters.
+func isMajority(all []Participant, is func(Participant) bool) bool {
+	lead := 0
+	for _, p := range all {
+		if p.IsVoter && is(p) {
+			lead++
+		} else if p.IsVoter {
+			lead--
+		}
+	}
+	return lead > 0
+}
+
+// MayHaveWon reports whether a candidate must be refused a term that the asked replica has reached. A suspect candidate
+// may have won that very term and then forgotten, and the refusal makes it try a later one.
+func MayHaveWon(candidate Standing, term, reached uint64) bool {
+	return candidate == Suspect && term <= reached
+}
