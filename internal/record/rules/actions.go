@@ -280,7 +280,8 @@ func (a *blockApplier) applyConflict(by issuer, conflict *record.Conflict) {
 		s.Promises[i] = conflictingPromise{r.Promise.Deadline, r.Promise.Legs}
 	}
 	a.Slashes = append(a.Slashes, s)
-	a.slashed[a.pairID(by, conflict)] = struct{}{}
+	pair := a.pairID(by, conflict)
+	a.slashed[pair], a.changes.slashed = struct{}{}, append(a.changes.slashed, pair)
 }
 
 // applyOperatorTx gives a checked operator transaction the effect that the table of step 3 lists.

@@ -64,7 +64,7 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	s.Height = b.Number
 	s.Hash = b.Hash
 	s.Recorded = b.First + promise.Sequence(b.Count) - 1
-	a := &blockApplier{evidence: evidence{State: s, history: history, block: b, now: b.Number}}
+	a := &blockApplier{evidence: evidence{State: s, history: history, block: b, now: b.Number}, changes: s.beginPage()}
 
 	a.applyRollups(b) // step 1
 	a.noteSkip(expected)
@@ -96,6 +96,7 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	s.Digest = crypto.Keccak256Hash(preimage)
 	verdicts.Digest = s.Digest
 	verdicts.Movements = a.movements(entries)
+	a.endPage(entries)
 	if len(entries) > 0 || a.hasDeposited {
 		s.countEther()
 	}
@@ -109,6 +110,7 @@ type blockApplier struct {
 	payouts  []*promise.Payout // those that have taken effect
 	// hasDeposited is set by a deposit, which leaves no entry in the ledger if it is for a surety.
 	hasDeposited bool
+	changes      bookChanges
 }
 
 // applyRollups is step 1: the block's rollup blocks become final.
@@ -308,6 +310,9 @@ func (a *blockApplier) judge(p *promise.Promise, reserved, isUnstated bool, by i
 		a.chargeSureties(p, missed)
 	}
 	paid := a.payPenalty(by, hash, p)
+	if by == thisNetwork {
+		a.notePaid(record.Verdict{Sequence: p.Sequence, PromiseHash: hash, Penalty: cappedPenalty(p), JudgedAt: a.Height, Missed: missed})
+	}
 	a.Broken++
 	a.Paid.Add(&a.Paid, &paid)
 	a.verdicts.Broken = append(a.verdicts.Broken, record.PromiseOutcome{

@@ -343,7 +343,9 @@ func TestAbsurdPromisesNeitherOverflowNorBlockTheSlash(t *testing.T) {
 
 func TestPrunedHistoryIsNeverUnknown(t *testing.T) {
 	g := rulestest.SmallGame(t)
-	p := g.AddStatement(g.Promise(10, 3, g.Leg(rulestest.Ferrow, 1, 0, 1)))
+	g.Seal(rulestest.Quay, 1)
+	p := g.AddStatement(g.Promise(10, 3, g.Leg(rulestest.Quay, 1, 0, 1)))
+	paid := g.AddStatement(g.Promise(10, 3, g.Leg(rulestest.Ferrow, 1, 0, 1)))
 	hidden := g.Promise(10, 3, g.Leg(rulestest.Ferrow, 1, 1, 2))
 	g.EndBlock(g.ClaimOf(hidden))
 	g.EndBlocksUntil(30)
@@ -353,6 +355,7 @@ func TestPrunedHistoryIsNeverUnknown(t *testing.T) {
 	if v, err := g.Verdict(p.Sequence, p.Hash(), g.Store); !errors.Is(err, refusal.Pruned) {
 		t.Fatalf("a pruned promise has verdict %v, %v", v, err)
 	}
+	g.WantVerdict(paid, 3, 1) // The paid list is never pruned.
 	// The verdict is that of the claim, whose block is pruned, and not of the statement, whose block is retained.
 	g.WantVerdict(hidden, 3, 1)
 }

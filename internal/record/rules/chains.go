@@ -75,6 +75,7 @@ func (s *State) SetRules(g *genesis.Genesis) {
 	}
 	if s.Transit != nil {
 		s.Transit.Join(g)
+		s.openCashbook()
 	}
 }
 
@@ -84,7 +85,9 @@ func (a *blockApplier) removeSettledChains() {
 	completeAt := a.block.CompleteAt()
 	for chain, c := range a.genesis.Running {
 		isSettled := c.IsLeaving() && c.ClosedAt <= completeAt && !a.hasPendingLeg(c)
-		if isSettled && (!a.ConservesEther() || a.Transit.BeginExit(a.genesis, chain)) {
+		// A removal is one step, so a chain leaves in the very block that commits its balances.
+		isEmptied := c.IsLeaving() && a.Release() >= genesis.Release6 && a.Transit.Chains[chain].Exit.Stage == transit.Emptied
+		if (isSettled || isEmptied) && (!a.ConservesEther() || a.Transit.BeginExit(a.genesis, chain)) {
 			a.SetRules(a.genesis.RemoveChain(chain, a.Height))
 		}
 	}

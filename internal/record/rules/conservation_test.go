@@ -95,13 +95,14 @@ func TestAChainLeavesOnlyOnceItsBalancesAreInTheLedger(t *testing.T) {
 	}
 	first := returnOf(g, of(rulestest.Bob, 539))
 	endBlock(first, first)
-	wantBob(t, g, 539, transit.Credited)
+	wantBob(t, g, 0, transit.Credited)
 	wantCheck(g, returnOf(g, of(rulestest.Bob, 1)), false, refusal.Malformed)
 	if endBlock(); g.Rules().Chains[ferrow].HasLeft() {
 		t.Fatal("the chain has left before the last of its balances")
 	}
-	endBlock(returnOf(g, nil))
-	if endBlock(); !g.Rules().Chains[ferrow].HasLeft() {
+	restart(t, g)
+	g.EndBlock(returnOf(g, nil))
+	if wantBob(t, g, 539, transit.Credited); !g.Rules().Chains[ferrow].HasLeft() {
 		t.Fatal("the emptied chain stays")
 	}
 }

@@ -111,7 +111,7 @@ func (e *evidence) position(leg *promise.Leg) (hash common.Hash, finalAt uint64)
 // the paragraph after step 7 requires, so it may return false for a promise that can no longer be claimed.
 func (e *evidence) isRecorded(p *promise.Promise) bool {
 	hash := p.Hash()
-	if e.tracked[hash] != nil {
+	if _, isPaid := e.PaidVerdict(hash); isPaid || e.tracked[hash] != nil {
 		return true
 	}
 	if p.Sequence > e.Recorded {
@@ -146,6 +146,9 @@ func (s *State) Tracks(hash common.Hash) bool { return s.tracked[hash] != nil }
 func (s *State) Verdict(sequence promise.Sequence, hash common.Hash, history History) (*record.Verdict, error) {
 	if t := s.tracked[hash]; t != nil && t.Promise.Sequence == sequence {
 		verdict := t.Verdict
+		return &verdict, nil
+	}
+	if verdict, ok := s.PaidVerdict(hash); ok && verdict.Sequence == sequence {
 		return &verdict, nil
 	}
 	if verdict, ok := history.Forgotten(hash); ok && verdict.Sequence == sequence {

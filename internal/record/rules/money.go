@@ -31,6 +31,7 @@ func (s *State) startTransit(sinceMs uint64) {
 	if s.ConservesEther() {
 		s.Transit.RequireSureties(s.genesis, 0)
 	}
+	s.openCashbook()
 }
 
 // ConservesEther reports whether chains join without ether, and leave only once their balances are in the ledger.
@@ -175,7 +176,10 @@ func (a *blockApplier) applyTransit(chain int, r *record.Rollup) evm.Credits {
 		paid = new(payments.Payments)
 	}
 	paid.Payouts = a.Transit.Credit(chain, r.Header.Number, paid.Payouts)
-	landed := a.Transit.Land(a.genesis, chain, r.Hashes)
+	for i := range paid.Payouts {
+		a.changes.accounts = append(a.changes.accounts, paid.Payouts[i].Account)
+	}
+	landed := a.Transit.Land(a.genesis, chain, r.Header.Number, r.Hashes)
 	for _, d := range landed {
 		a.completeDeposit(d)
 	}

@@ -258,6 +258,7 @@ func (a *blockApplier) applySplit(split *record.Split) {
 		}
 	}
 	paid := a.Ledger.Pay(due.ID, due.Payee, due.Penalty)
+	a.notePaid(due.verdict())
 	a.Broken++
 	a.Paid.Add(&a.Paid, &paid)
 	a.verdicts.Broken = append(a.verdicts.Broken, record.PromiseOutcome{

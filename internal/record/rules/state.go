@@ -7,6 +7,7 @@
 //   - actions.go has step 3: claims, conflicts and operator transactions.
 //   - chains.go adds, changes and removes chains, in steps 3 and 4.
 //   - money.go moves ether between the ledger and the chains, and inclusions.go keeps what the sequencers must learn.
+//   - cashbook.go writes the money part of the State as pages, and paid.go lists what has been paid.
 //   - splits.go judges the reports of split bundles, in step 3.
 //   - skips.go keeps the receipts claimable that an override has lost.
 //   - evidence.go looks legs and statements up in the record, for steps 3 and 4 and for queries.
@@ -37,6 +38,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/page"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
@@ -84,6 +86,8 @@ type State struct {
 	// slashed holds the pairID of every conflict that has counted, so that no pair of batches counts twice.
 	slashed map[common.Hash]struct{}
 	ether   etherCount
+	paid    paidList
+	page    []byte // see Page
 	inherited
 }
 
@@ -127,6 +131,9 @@ type savedState struct {
 	Skips *skipState `rlp:"optional,nil"`
 	// Presumed is that of record.Inheritance, with this network's additions.
 	Presumed []record.PresumedPayment `rlp:"optional"`
+	// PaidFrom is what PaidSince returns, and LastPage names the cashbook's last page. Both are zero before release 6.
+	PaidFrom uint64  `rlp:"optional"`
+	LastPage page.ID `rlp:"optional"`
 }
 
 // A Tally counts promises since the genesis.
@@ -208,7 +215,7 @@ func NewState(g *genesis.Genesis) *State {
 	for _, address := range g.Signers {
 		s.Signers = append(s.Signers, signer{address, active})
 	}
-	state := newState(g, s, nil)
+	state := newState(g, &checkpoint{State: s})
 	if in := inheritanceOf(g); in != nil {
 		state.inherit(in)
 	}
@@ -216,15 +223,15 @@ func NewState(g *genesis.Genesis) *State {
 }
 
 // newState builds a State, with its indexes, from what a checkpoint holds.
-func newState(g *genesis.Genesis, from savedState, slashed []common.Hash) *State {
+func newState(g *genesis.Genesis, from *checkpoint) *State {
 	s := &State{
-		savedState: from, genesis: g.With(from.Registry), domain: g.Domain(), lookback: LookbackBlocks(g),
-		tracked: map[common.Hash]*trackedPromise{}, slashed: map[common.Hash]struct{}{},
+		savedState: from.State, genesis: g.With(from.State.Registry), domain: g.Domain(), lookback: LookbackBlocks(g),
+		tracked: map[common.Hash]*trackedPromise{}, slashed: map[common.Hash]struct{}{}, paid: newPaidList(from.Paid),
 	}
 	for _, t := range s.Tracked {
 		s.tracked[t.Verdict.PromiseHash] = t
 	}
-	for _, pair := range slashed {
+	for _, pair := range from.Slashed {
 		s.slashed[pair] = struct{}{}
 	}
 	if in := inheritanceOf(g); in != nil {
@@ -239,6 +246,7 @@ type checkpoint struct {
 	State    savedState
 	Accounts []ledger.Account
 	Slashed  []common.Hash
+	Paid     []record.Verdict `rlp:"optional"`
 }
 
 // Checkpoint encodes the state. Equal states give equal bytes.
@@ -249,11 +257,14 @@ func (s *State) Checkpoint() []byte { return s.Snapshot()() }
 func (s *State) Snapshot() (encode func() []byte) {
 	saved := rlp.RawValue(record.Encode(&s.savedState))
 	accounts, slashed := s.Ledger.Accounts(), slices.Collect(maps.Keys(s.slashed))
-	version := record.VersionOf(s.Release())
+	version, paid := record.VersionOf(s.Release()), s.paid.verdicts
 	return func() []byte {
 		sortAccounts(accounts)
 		slices.SortFunc(slashed, common.Hash.Cmp)
 		asCheckpoint := []any{saved, accounts, slashed}
+		if len(paid) > 0 {
+			asCheckpoint = append(asCheckpoint, paid)
+		}
 		return append([]byte{version}, record.Encode(asCheckpoint)...)
 	}
 }
@@ -277,7 +288,7 @@ func Restore(g *genesis.Genesis, encoded []byte) (*State, error) {
 		return nil, fmt.Errorf("%w: the checkpoint is of another network", record.ErrForeign)
 	}
 	c.State.Ledger.Restore(c.Accounts)
-	return newState(g, c.State, c.Slashed), nil
+	return newState(g, &c), nil
 }
 
 // HeightOf returns the height of a checkpoint of any network, or 0 if it is not one of this version.

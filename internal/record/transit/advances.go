@@ -32,6 +32,14 @@ func (t *Transit) AdvancedUntilMs() map[common.Address]uint64 {
 	return untilMs
 }
 
+// Debtors returns the addresses that have an advance.
+func (t *Transit) Debtors() (addresses []common.Address) {
+	for _, a := range t.debtors {
+		addresses = append(addresses, a.Address)
+	}
+	return addresses
+}
+
 // spendable returns how much of its balance the account can pay out.
 func (a *Account) spendable(l *ledger.Ledger) uint256.Int {
 	return excess(l.Balance(a.Address), a.Unfunded())

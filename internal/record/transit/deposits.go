@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A deposit is announced in the record before its transfer is sent, and takes effect when that is final. So no crash
@@ -26,6 +27,8 @@ type Deposit struct {
 	Amount uint256.Int
 	// OperatorNonce is that of the operator transaction which has announced the deposit.
 	OperatorNonce uint64
+	// Block is the chain's block that has the transfer. It is 0 while that is awaited, and before release 6.
+	Block promise.BlockNumber `rlp:"optional"`
 }
 
 // CheckDeposit returns the chain and the deposit of a signed transaction, if it would bring that amount to the ledger.
@@ -79,7 +82,7 @@ func (t *Transit) Supply(g *genesis.Genesis, chain int) uint256.Int {
 
 // Land returns the awaited deposits whose transfers are among the hashes of a chain's final block. Each amount is cut
 // down to the chain's supply.
-func (t *Transit) Land(g *genesis.Genesis, chain int, hashes []byte) (landed []Deposit) {
+func (t *Transit) Land(g *genesis.Genesis, chain int, block promise.BlockNumber, hashes []byte) (landed []Deposit) {
 	c := t.Chains[chain]
 	for hash := range slices.Chunk(hashes, common.HashLength) {
 		if len(c.Awaited) == 0 {
@@ -91,6 +94,9 @@ func (t *Transit) Land(g *genesis.Genesis, chain int, hashes []byte) (landed []D
 		}
 		d := c.Awaited[i]
 		d.Amount = least(d.Amount, t.Supply(g, chain))
+		if c.Book != nil { // The payer's balance may be staged already, with this amount in it.
+			d.Amount, d.Block = least(d.Amount, t.Unreturned(g, chain)), block
+		}
 		c.Deposited.Add(&c.Deposited, &d.Amount)
 		c.endAwaitedUpTo(&d)
 		landed = append(landed, d)

@@ -80,10 +80,15 @@ func (t *Transit) CheckReturn(g *genesis.Genesis, chain int, balances evm.Credit
 	return nil
 }
 
-// Return moves checked balances to the ledger.
+// Return takes checked balances from the chain. From release 6 on they are staged, so that a removal is one step.
 func (c *Chain) Return(l *ledger.Ledger, balances evm.Credits) {
 	for address, amount := range balances.All {
-		c.returnBalance(l, address, amount)
+		if c.Book != nil {
+			c.Book.stage(address, amount)
+		} else {
+			l.Return(address, amount)
+		}
+		c.Exit.Returned.Add(&c.Exit.Returned, &amount)
 		c.Exit.Last = address
 	}
 	if len(balances) == 0 {

@@ -95,6 +95,9 @@ func (t *Transit) Account(address common.Address) *Account {
 	return &Account{Address: address}
 }
 
+// HasAccount reports whether an address has made a payout.
+func (t *Transit) HasAccount(address common.Address) bool { return t.accounts[address] != nil }
+
 // Find returns an address's payout with that nonce, or nil if there is none yet, or it is no longer kept.
 func (t *Transit) Find(address common.Address, nonce uint64) *Payout {
 	a := t.Account(address)
@@ -176,6 +179,10 @@ func (t *Transit) CheckTurn(g *genesis.Genesis, release genesis.Release, l *ledg
 		return refusal.BlockFull.Saying("%d payouts wait for %s; pay out the whole balance, or try again later",
 			queued, g.Chains[chain].Name)
 	}
+	if release >= genesis.Release6 && t.Chains[chain].Credited >= longLog && !isWhole && order.Amount.LtUint64(smallestPart) {
+		return refusal.BlockFull.Saying("%s has credited over a million payouts; pay out the whole balance, or at least 0.001 ether",
+			g.Chains[chain].Name)
+	}
 	return nil
 }
 
@@ -209,7 +216,7 @@ func (a *Account) oldestSettled() int {
 // PayOut debits a checked order, and queues it for its chain.
 func (t *Transit) PayOut(l *ledger.Ledger, chain int, order *promise.Payout, height, timeMs uint64) *Payout {
 	c := t.Chains[chain]
-	p := &Payout{Order: *order, Chain: uint64(chain), Index: c.Credited + uint64(len(c.queue)), RecordedAt: height, TimeMs: timeMs}
+	p := &Payout{Order: *order, Chain: uint64(chain), Index: c.Ordered(), RecordedAt: height, TimeMs: timeMs}
 	c.queue = append(c.queue, p)
 	t.debit(l, p)
 	return p
@@ -254,6 +261,9 @@ func (c *Chain) creditNext(block promise.BlockNumber) {
 	c.queue = c.queue[1:]
 	c.Credited++
 	c.PaidIn.Add(&c.PaidIn, &p.Order.Amount)
+	if c.Book != nil {
+		c.Book.Log = append(c.Book.Log, logEntryOf(p))
+	}
 }
 
 // EndBlock returns the pending payouts of each closed chain, where nothing can be spent any more. It then takes the
@@ -273,6 +283,7 @@ func (t *Transit) EndBlock(g *genesis.Genesis, l *ledger.Ledger, hasExits bool) 
 		c.queue = nil
 		if g.Chains[i].HasLeft() {
 			c.release(l)
+			c.creditStaged(l)
 		}
 	}
 	t.debtors = slices.DeleteFunc(t.debtors, func(a *Account) bool {

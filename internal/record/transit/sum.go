@@ -17,6 +17,9 @@ func (t *Transit) Sum(g *genesis.Genesis, l *ledger.Ledger) uint256.Int {
 	for i, c := range t.Chains {
 		sum.Add(&sum, new(Allocated(g, i))).Add(&sum, &c.PaidIn).Add(&sum, new(c.InFlight()))
 		sum.Sub(&sum, &c.Deposited).Sub(&sum, &c.Exit.Returned)
+		if c.Book != nil {
+			sum.Add(&sum, &c.Book.Held)
+		}
 		if c.Surety != nil {
 			sum.Add(&sum, &c.Surety.Amount)
 		}

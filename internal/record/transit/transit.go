@@ -59,6 +59,8 @@ type Chain struct {
 	Stray uint256.Int `rlp:"optional"`
 	// Owed has the balances that a successor could not return of this removed chain. They follow as its advances are settled.
 	Owed []ledger.Account `rlp:"optional"`
+	// Book is nil before release 6.
+	Book *Book `rlp:"optional,nil"`
 
 	queue []*Payout // the pending payouts, in order
 }
@@ -77,6 +79,9 @@ func (t *Transit) Index(chains int) {
 		t.accounts[a.Address] = a
 		if len(a.Unused) == 0 {
 			a.Unused = nil // It is decoded as an empty list if Prepaid follows, and that has another encoding.
+		}
+		if len(a.AdvancedOn) == 0 {
+			a.AdvancedOn = nil
 		}
 		if !a.Advance.IsZero() {
 			t.debtors = append(t.debtors, a)

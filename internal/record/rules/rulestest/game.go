@@ -11,6 +11,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/page"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -83,6 +84,7 @@ type Game struct {
 	Headers  []protocol.Header // the header of each chain's last block
 	Blocks   []*record.Block
 	Verdicts []*record.BlockVerdicts
+	Pages    []*page.Page
 }
 
 // NewGame returns a Game at block 0, which stores its blocks in dir.
@@ -195,6 +197,11 @@ func (g *Game) EndBlock(actions ...*record.Action) *record.BlockVerdicts {
 	}
 	Must(g.T, g.Store.Append(b, verdicts))
 	g.Body = record.Body{First: b.First + promise.Sequence(b.Count)}
+	if encoded := g.Page(); encoded != nil {
+		_, p, err := page.Decode(encoded)
+		Must(g.T, err)
+		g.Pages = append(g.Pages, p)
+	}
 	g.Blocks = append(g.Blocks, b)
 	g.Verdicts = append(g.Verdicts, verdicts)
 	return verdicts
