@@ -63,7 +63,7 @@ func (g *gateway) quote(t *testing.T, chain int) quote {
 // recipient's share. At least 99% of the transfers that pay the suggested fee must still be promised (G15).
 // It runs alone: beside other networks, the attack on the bytes can be too slow to finish within a slot.
 func TestAStufferCannotShutOthersOut(t *testing.T) {
-	harness.TakeMachine(t)
+	harness.TakeCores(t, harness.AllCores)
 	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
 		// A block of Tallis costs as much as any other block, but a tenth of the bytes fills it.
 		g.Chains[tallis].GasLimit /= 10

@@ -15,8 +15,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"hash/crc32"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,8 +24,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
@@ -35,9 +31,6 @@ import (
 const (
 	// Timeout is how long Eventually waits. It is no claim about speed, only the point at which a test gives up.
 	Timeout = 90 * time.Second
-	// coresPerNetwork is twice the four cores that sixteen nodes and a light load need under the race detector. The
-	// other half is for bursts, for the tests' own clients, and for a host that takes cores away. See journal/idle.md.
-	coresPerNetwork = 8
 	// coresForRace is the fewest cores on which nodes under the race detector meet their deadlines.
 	coresForRace = 8
 )
@@ -53,6 +46,8 @@ func Main(m *testing.M) {
 	}
 	defer os.RemoveAll(dir)
 	os.Setenv("KEELHAUL_ANCHORS", filepath.Join(dir, "anchors")) // The tests leave nothing in the user's home.
+	// The race detector would otherwise sleep for a second at the end of every command.
+	os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE"))
 	Binary = filepath.Join(dir, "keelhaul")
 	if testsHaveRaceDetector() && runtime.NumCPU() < coresForRace {
 		fmt.Printf("With fewer than %d cores the nodes run without the race detector, under which they could not keep time.\n", coresForRace)
@@ -63,10 +58,10 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-// Build builds the keelhaul command, with further flags for go build.
+// Build builds the keelhaul command, with further flags for go build. It gives way to the tests that are running.
 func Build(binary string, flags ...string) error {
-	args := append([]string{"build", fmt.Sprintf("-race=%t", NodesHaveRaceDetector()), "-o", binary}, flags...)
-	build := exec.Command("go", append(args, "github.com/keelhaul/keelhaul/cmd/keelhaul")...)
+	args := append([]string{"go", "build", fmt.Sprintf("-race=%t", NodesHaveRaceDetector()), "-o", binary}, flags...)
+	build := exec.Command("nice", append(args, "github.com/keelhaul/keelhaul/cmd/keelhaul")...)
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("%v: %w\n%s", build, err, output)
 	}
@@ -112,7 +107,7 @@ func Start(t *testing.T, o devnet.Options) *Network {
 // and the first of the network's ports. When the test ends, the logs in that directory are checked.
 func Reserve(t *testing.T) (dir string, port int) {
 	t.Helper()
-	takeCores(t)
+	TakeCores(t, coresPerNetwork)
 	port, release, err := devnet.ReservePorts()
 	if err != nil {
 		t.Fatal(err)
@@ -121,43 +116,6 @@ func Reserve(t *testing.T) (dir string, port int) {
 	dir = filepath.Join(t.TempDir(), "network")
 	t.Cleanup(func() { checkLogs(t, dir) })
 	return dir, port
-}
-
-// TakeMachine waits until the test has the cores of all networks but one, which its own network then takes. Only one
-// test may call it, since two would each wait for the other's cores.
-func TakeMachine(t *testing.T) {
-	for range networksAtOnce() - 1 {
-		takeCores(t)
-	}
-}
-
-// networksAtOnce returns how many networks the tests may run at the same time. A machine that is large enough for the
-// race detector runs at least two, because one at a time would then take about half an hour.
-func networksAtOnce() int {
-	if runtime.NumCPU() < coresForRace {
-		return 1
-	}
-	return max(2, runtime.NumCPU()/coresPerNetwork)
-}
-
-// takeCores waits for one of a few names in the abstract socket namespace, and holds the name until the test ends. The
-// limit on networks therefore covers all test packages that run at once, and a test that crashes frees its place. The
-// names depend on the cores that the test may use, so runs that are pinned to different cores do not wait for each other.
-func takeCores(t *testing.T) {
-	var cores unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &cores); err != nil {
-		t.Fatal(err)
-	}
-	prefix := fmt.Sprintf("@keelhaul-test-network-%x", crc32.ChecksumIEEE(fmt.Append(nil, cores)))
-	for {
-		for place := range networksAtOnce() {
-			if l, err := net.Listen("unix", fmt.Sprintf("%s-%d", prefix, place)); err == nil {
-				t.Cleanup(func() { l.Close() })
-				return
-			}
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
 }
 
 // checkLogs fails the test if a node logged a data race or a crash. If the test has failed, checkLogs prints the end of

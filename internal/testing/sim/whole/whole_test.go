@@ -2,7 +2,6 @@ package whole
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -16,8 +15,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/keelhaul/keelhaul/internal/testing/sim/overlay"
 )
@@ -55,17 +57,27 @@ func dependOnSources() {
 	}
 }
 
-// spinLimit ends a seed in which some goroutine never waits. A seed takes a few seconds.
+// spinLimit ends a seed in which some goroutine never waits. A seed takes a few seconds. The limit counts the seed's own
+// processor time, because make test gives the seeds only what other tests leave.
 const spinLimit = 5 * time.Minute
+
+// cores has an element for each seed that is being played, by whichever test.
+var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
 
 // playSeed returns a seed's story and its result. A panic, in a node or anywhere else, counts as a violation.
 func playSeed(program string, seed uint64, pinnedBug ...string) (story []byte, r result) {
-	ctx, cancel := context.WithTimeout(context.Background(), spinLimit)
-	defer cancel()
-	command := exec.CommandContext(ctx, program, append([]string{fmt.Sprint(seed)}, pinnedBug...)...)
+	cores <- struct{}{}
+	defer func() { <-cores }()
+	command := exec.Command(program, append([]string{fmt.Sprint(seed)}, pinnedBug...)...)
 	command.Env = []string{"GOMAXPROCS=1", "GOGC=off", "TZ=UTC", "GOCOVERDIR=" + *coverDir}
-	story, err := command.CombinedOutput()
-	story = bytes.TrimSpace(story)
+	var output bytes.Buffer
+	command.Stdout, command.Stderr = &output, &output
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	check(command.Start())
+	seconds := uint64(spinLimit.Seconds())
+	_ = unix.Prlimit(command.Process.Pid, unix.RLIMIT_CPU, &unix.Rlimit{Cur: seconds, Max: seconds}, nil) // It may have ended.
+	err := command.Wait()
+	story = bytes.TrimSpace(output.Bytes())
 	lastLine := bytes.LastIndexByte(story, '\n') + 1
 	if err != nil || json.Unmarshal(story[lastLine:], &r) != nil {
 		crash := story[max(0, bytes.Index(story, []byte("panic: ")), bytes.Index(story, []byte("fatal error: "))):]
@@ -96,6 +108,7 @@ func playSeeds(program string, first, step, count uint64, report func(seed uint6
 }
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	dependOnSources()
 	first, count := *firstSeed, *seedCount
 	if *fresh {
@@ -142,6 +155,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	dependOnSources()
 	for seed, script := range scripts {
 		t.Run(script.name, func(t *testing.T) {
@@ -169,6 +183,7 @@ func TestTheSimulationIsTheSameProgramInEveryClone(t *testing.T) {
 
 // Chains wait for the log, so this bug breaks a promise only if the log is lost. Without the bug, that story passes.
 func TestAReceiptThatDoesNotWaitForItsChainsIsCaught(t *testing.T) {
+	t.Parallel()
 	dependOnSources()
 	bug := overlay.Edit{File: must(filepath.Abs("../../../sequencer/parts.go")), Old: "awaits(legs awaitedLegs) bool {\n\treturn ", New: "$0 false &&"}
 	planted := must(overlay.Build(t.TempDir(), module+"cmd/keelhaul", []overlay.Edit{bug}))
