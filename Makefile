@@ -4,7 +4,7 @@
 # Without cgo, recovering a sender is five times slower, and there is no race detector.
 export CGO_ENABLED = 1
 
-.PHONY: browser build check demo evm geth soak test lint lint-js portable promtool vulncheck
+.PHONY: browser build check check-tests compile-tests demo evm geth soak test lint lint-go lint-js portable promtool vulncheck
 
 build:
 	go build -o bin/keelhaul ./cmd/keelhaul
@@ -19,15 +19,23 @@ demo: build
 	bin/keelhaul demo
 
 SIMULATION = internal/testing/sim
-PACKAGES_AT_ONCE = $(shell echo $$(( ($$(nproc) + 3) / 4 )))
-# The race detector makes the model's search and the simulation of the cores ten times slower. Only the book starts
-# goroutines there, so a few seeds get the detector. The gateway's model of overload is built only without it.
 MODEL = internal/platform/raftlog/model
-UNITS = $$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)|/$(MODEL)')
+CORES := $(shell nproc)
 
-# The check for each change: the linters, the unit tests and a few seeds, with no race detector and no real network.
-check: lint
-	go test -short $(UNITS) ./$(SIMULATION)/...
+# The check for each change. It lints and tests the packages that differ from BASE, with no race detector and no real
+# network, and of a simulation only a few seeds. It vets all packages, since a change can break those that import it.
+BASE ?= $(shell git merge-base HEAD @{upstream} 2>/dev/null || echo HEAD)
+CHANGED_FILES = $(shell git diff --name-only $(BASE); git ls-files --others --exclude-standard)
+CHANGED_DIRS = $(shell dirname -- . $(CHANGED_FILES) | sed 's,/testdata.*,,')
+ALL_PACKAGES = $(shell go list -f '{{.Dir}}' ./... | sed 's,^$(CURDIR)/,,')
+CHANGED = $(addprefix ./,$(sort docs internal $(filter $(CHANGED_DIRS),$(ALL_PACKAGES))))
+check:
+	@$(MAKE) --no-print-directory --keep-going -j2 --output-sync check-tests lint-go LINTED='$(CHANGED)' \
+		$(if $(filter %.js %.mjs %.ts,$(CHANGED_FILES)),lint-js)
+
+check-tests:
+	go test -short $(filter-out ./e2e% ./$(SIMULATION)%,$(CHANGED))
+	$(if $(filter ./$(SIMULATION)%,$(CHANGED)),go test -short -run '^Test(Seeds|Transcripts)$$' ./$(SIMULATION)/...)
 
 # Fresh seeds of the simulation, and then half an hour at full load, which needs about 16 cores.
 SOAK_SEEDS ?= 20000
@@ -36,23 +44,66 @@ soak: build
 	mkdir -p run && dir=$$(mktemp -d run/soak-XXXXXX) && \
 		bin/keelhaul bench --workload workloads/soak.json --seed $$(date +%s) --dir $$dir --report $$dir.json
 
-# The tests run in three stages, so that tests which use real clocks never compete with tests that take every core.
-#  1. The unit tests run one package for every four cores.
-#  2. The simulation, which takes every core, runs alone.
-#  3. The tests against real processes run one network for every eight cores (see e2e/harness). They build the
-#     command, which Go's test cache does not see, so they always run. Under the race detector a flood never
-#     reaches the gateway's queue, so the test of overload also runs without it.
-# Before them, geth is built beside the linters, so that no test waits for its build. npm runs first, because Go's
-# tools fail if its directory changes while they walk the tree.
+# make test builds everything, runs the lanes below, and then prints the tests' times and all failures. A machine with
+# fewer than eight cores runs one lane at a time. `make test LANES=units` runs only that one. See journal/ci.md.
+LANES = networks overload units gateway whole cores shared-work lint
+RESULTS = run/test
+# npm runs first, because Go's tools fail if its directory changes while they walk the tree.
 test: export PATH := $(PATH):$(CURDIR)/bin
 test: browser promtool node_modules/.package-lock.json
-	$(MAKE) -j3 --output-sync geth lint vulncheck
-	go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) $(UNITS)
-	go test -timeout 30m ./$(MODEL) ./$(SIMULATION) ./internal/gateway
-	go test -race ./$(SIMULATION) -run TestSharedWork -seeds 8
-	go test -race -timeout 30m -p 1 $$(go list ./$(SIMULATION)/... | grep '/$(SIMULATION)/')
-	go test -race -timeout 30m -count=1 ./e2e/...
-	go test -count=1 ./e2e -run TestInOverload
+	@rm -rf $(RESULTS) && mkdir -p $(RESULTS)
+	$(MAKE) --no-print-directory -j2 geth compile-tests
+	@$(MAKE) --no-print-directory $(if $(filter 1 2 3 4 5 6 7,$(CORES)),-j1,-j) $(LANES:%=run-lane-%)
+	@go run ./internal/testing/lanes $(LANES:%=$(RESULTS)/%)
+
+# This fills Go's build cache, so that no compiler competes with a test that keeps time.
+compile-tests:
+	go list -export -test -race ./... >/dev/null
+	go list -export -test ./e2e ./internal/gateway ./$(MODEL) ./$(SIMULATION) >/dev/null
+	go tool -n gotestsum >/dev/null
+
+# A lane's output goes to its .log too, and its tests' events to its .json. It makes a file .ok if it passes.
+run-lane-%:
+	@{ $(MAKE) --no-print-directory --keep-going lane-$* LANE=$* 2>&1 && touch $(RESULTS)/$*.ok; } | tee $(RESULTS)/$*.log
+
+# The timeout only ends a package that hangs. It is half an hour on 32 cores, and grows as the machine shrinks.
+TIMEOUT = $(shell echo $$(( 30 * ($(CORES) < 32 ? 32 : $(CORES)) / $(CORES) )))m
+GO_TEST = go tool gotestsum --format standard-quiet --jsonfile $(RESULTS)/$(LANE).json -- -count=1 -timeout $(TIMEOUT)
+
+# These lanes keep real time. Networks wait for their cores (see e2e/harness), so -parallel need not limit them.
+lane-networks:
+	$(GO_TEST) -race -p 16 -parallel 1000 ./e2e/...
+
+# Under the race detector a flood never reaches the gateway's queue, so this test also runs without it.
+lane-overload:
+	$(GO_TEST) ./e2e -run TestInOverload
+
+# Go starts the packages in the order given, so the slowest come first.
+UNITS_AT_ONCE = $(shell echo $$(( ($(CORES) + 7) / 8 )))
+SLOW_UNITS = sequencer recovery gateway chain sequencer/admission settlement record/rules platform/config platform/disk
+lane-units:
+	$(GO_TEST) -race -p $(UNITS_AT_ONCE) $(SLOW_UNITS:%=./internal/%) $$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)|/$(MODEL)')
+
+# The gateway's model of overload is built only without the race detector.
+lane-gateway:
+	$(GO_TEST) ./internal/gateway
+
+# These lanes read no real clock, and would take every core. So they run only when nothing else wants the core.
+WHEN_IDLE = chrt --idle 0
+
+lane-whole:
+	$(WHEN_IDLE) $(GO_TEST) -race $$(go list ./$(SIMULATION)/... | grep '/$(SIMULATION)/')
+
+# The race detector makes the model's search and the simulation of the cores ten times slower. Only the book starts
+# goroutines there, so a few seeds get the detector.
+lane-cores:
+	$(WHEN_IDLE) $(GO_TEST) ./$(SIMULATION) ./$(MODEL)
+
+lane-shared-work:
+	$(WHEN_IDLE) $(GO_TEST) -race ./$(SIMULATION) -run TestSharedWork -seeds 8
+
+lane-lint:
+	$(WHEN_IDLE) $(MAKE) lint vulncheck
 
 # The dashboard's test is skipped without Chromium. This target installs Chromium if make runs as root.
 browser:
@@ -65,11 +116,14 @@ promtool:
 		apt-get download -qq prometheus && dpkg-deb --fsys-tarfile prometheus_*.deb | tar -x --strip-components=3 ./usr/bin/promtool && \
 		rm prometheus_*.deb; } || echo "The alerts will not be tested; install Prometheus, for promtool, for that."
 
-lint: portable lint-js
-	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l $$(go list -f '{{.Dir}}' ./...) | sort -u); \
+lint: portable lint-js lint-go
+
+LINTED = ./...
+lint-go:
+	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l $$(go list -f '{{.Dir}}' $(LINTED)) | sort -u); \
 	if [ -n "$$unformatted" ]; then echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; fi
 	go vet ./...
-	go tool staticcheck ./...
+	go tool staticcheck $(LINTED)
 
 # This lints all JavaScript and TypeScript, forbids import cycles, and checks the types of the SDK and its tests.
 lint-js: node_modules/.package-lock.json
