@@ -4,7 +4,7 @@
 # Without cgo, recovering a sender is five times slower, and there is no race detector.
 export CGO_ENABLED = 1
 
-.PHONY: browser build check check-tests compile-tests demo evm geth soak test lint lint-go lint-js portable promtool vulncheck
+.PHONY: browser build check check-tests compile-tests demo evm geth soak test lint lint-go lint-js nginx portable promtool tinyproxy vulncheck
 
 build:
 	go build -o bin/keelhaul ./cmd/keelhaul
@@ -50,7 +50,7 @@ LANES = networks overload units gateway whole cores shared-work lint
 RESULTS = run/test
 # npm runs first, because Go's tools fail if its directory changes while they walk the tree.
 test: export PATH := $(PATH):$(CURDIR)/bin
-test: browser promtool node_modules/.package-lock.json
+test: browser promtool nginx tinyproxy node_modules/.package-lock.json
 	@rm -rf $(RESULTS) && mkdir -p $(RESULTS)
 	$(MAKE) --no-print-directory -j2 geth compile-tests
 	@$(MAKE) --no-print-directory $(if $(filter 1 2 3 4 5 6 7,$(CORES)),-j1,-j) $(LANES:%=run-lane-%)
@@ -110,11 +110,16 @@ browser:
 	@command -v chromium >/dev/null || { [ "$$(id -u)" = 0 ] && apt-get update -qq && apt-get install -qq --no-install-recommends chromium fonts-dejavu-core; } \
 		|| echo "The dashboard will not be tested in a browser; install chromium for that."
 
-# The alerts' test is skipped without promtool. This target takes it from Debian's package, without installing a server.
-promtool:
-	@command -v promtool >/dev/null || { mkdir -p bin && cd bin && { [ "$$(id -u)" != 0 ] || apt-get update -qq; } && \
-		apt-get download -qq prometheus && dpkg-deb --fsys-tarfile prometheus_*.deb | tar -x --strip-components=3 ./usr/bin/promtool && \
-		rm prometheus_*.deb; } || echo "The alerts will not be tested; install Prometheus, for promtool, for that."
+# The tests of the alerts and of proxies are skipped without these programs. If one is missing, its target takes it from
+# Debian's package into bin, without installing a server.
+promtool: PACKAGE = prometheus
+nginx: PACKAGE = nginx
+tinyproxy: PACKAGE = tinyproxy-bin
+promtool nginx tinyproxy:
+	@command -v $@ >/dev/null || { mkdir -p bin && cd bin && { [ "$$(id -u)" != 0 ] || apt-get update -qq; } && \
+		apt-get download -qq $(PACKAGE) && \
+		dpkg-deb --fsys-tarfile $(PACKAGE)_*.deb | tar -x --strip-components=3 --wildcards './usr/*bin/$@' && \
+		rm $(PACKAGE)_*.deb; } || echo "The tests that need $@ will be skipped; install $(PACKAGE) for them."
 
 lint: portable lint-js lint-go
 
