@@ -93,6 +93,9 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 			}
 		}
 		if err == nil {
+			err = p.writePages(in.fsys, dir)
+		}
+		if err == nil {
 			err = manifest.Of(p.next, node).Write(in.fsys, dir)
 		}
 		if err != nil {

@@ -31,6 +31,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/archive"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/pagestore"
 	"github.com/keelhaul/keelhaul/internal/settlement"
 )
 
@@ -68,6 +69,9 @@ type Survey struct {
 	archiveOracles []string
 	// chainsSeen has the chains of every list that was found.
 	chainsSeen []genesis.Chain
+	pages      pagestore.Collection
+	// cashbook is the newest that the pages of all disks give together, and that a member has signed. It may be nil.
+	cashbook *pagestore.Run
 
 	// published is the last block that the stores and archives show some member to have published.
 	published uint64
@@ -117,7 +121,7 @@ func inspect(sources Sources, notes *config.Notes) (*Survey, error) {
 	}
 	if err == nil {
 		s.readChainsFile()
-		err = s.openChains(s.withChainsSeen(s.Network.Genesis))
+		err = errors.Join(s.findCashbook(), s.openChains(s.withChainsSeen(s.Network.Genesis)))
 	}
 	if err != nil {
 		s.Close()
@@ -235,7 +239,7 @@ func (s *Survey) openDataDir(dir string, owner manifest.Manifest) error {
 		s.chainsSeen = append(s.chainsSeen, slices.DeleteFunc(saved.Chains, func(c genesis.Chain) bool { return c.Name != name })...)
 		s.unopened = append(s.unopened, chainDir{path: dir, chain: name})
 		s.chainNodes = append(s.chainNodes, owner.Node)
-		return err
+		return errors.Join(err, s.readPages(dir))
 	case config.Oracle:
 		isArchive, err := verdictstore.IsKeptForGood(s.FS, dir)
 		if isArchive {
@@ -245,7 +249,7 @@ func (s *Survey) openDataDir(dir string, owner manifest.Manifest) error {
 	case backupRole:
 		return errors.Join(s.openRecord(dir, owner), s.listCopies(dir, 0))
 	case config.Settlement:
-		return errors.Join(s.openRecord(dir, owner), s.readLog(dir, owner), s.listCopies(dir, 0))
+		return errors.Join(s.openRecord(dir, owner), s.readLog(dir, owner), s.readPages(dir), s.listCopies(dir, 0))
 	}
 	return nil
 }

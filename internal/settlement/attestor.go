@@ -3,6 +3,7 @@ package settlement
 import (
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/page"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
@@ -11,21 +12,34 @@ import (
 type attestor struct {
 	network  common.Hash
 	identity *config.Identity
-	last     *protocol.Attestation
+	last     *protocol.Attestation // Only the event loop uses it.
 }
 
 // attest returns the attestation of a block that is in the record. Each height is signed once.
-func (a *attestor) attest(height uint64) *protocol.Attestation {
-	if a.last == nil || a.last.Height != height {
-		certificate, signature := a.identity.Sign(protocol.AttestedText(a.network, height))
-		a.last = &protocol.Attestation{Height: height, Certificate: certificate, Signature: signature}
+func (a *attestor) attest(status *protocol.SettlementStatus) *protocol.Attestation {
+	if a.last == nil || a.last.Height != status.Height {
+		a.last = a.attestAnew(status)
 	}
 	return a.last
 }
 
+// attestAnew is attest for any goroutine.
+func (a *attestor) attestAnew(status *protocol.SettlementStatus) *protocol.Attestation {
+	attestation := &protocol.Attestation{Height: status.Height}
+	if status.Page != (page.ID{}) {
+		attestation.Page, attestation.Recorded = status.Page, status.Recorded
+	}
+	a.sign(attestation)
+	return attestation
+}
+
+// sign makes an attestation this member's.
+func (a *attestor) sign(attestation *protocol.Attestation) {
+	attestation.Certificate, attestation.Signature = a.identity.Sign(attestation.Text(a.network))
+}
+
 // isGenuine reports whether a member of this network has made the attestation.
 func (a *attestor) isGenuine(attestation *protocol.Attestation) bool {
-	text := protocol.AttestedText(a.network, attestation.Height)
-	signer, err := a.identity.SignerOf(text, attestation.Certificate, attestation.Signature)
+	signer, err := a.identity.SignerOf(attestation.Text(a.network), attestation.Certificate, attestation.Signature)
 	return err == nil && signer.Role == config.Settlement
 }

@@ -39,6 +39,8 @@ type blockWriter struct {
 	// sources and peers return the ways to fetch new blocks, and to repair old ones, from each other member.
 	sources func() []verdictstore.Source
 	peers   func() []store.Peer
+	// afterStep is called whenever the record may have a new Head.
+	afterStep func() error
 
 	blocks  chan *PendingBlock // the queue from the event loop to run
 	skipped atomic.Uint64      // the last block that the queue will not bring; only the event loop raises it
@@ -55,16 +57,20 @@ func newBlockWriter(s *verdictstore.Store, log *slog.Logger) *blockWriter {
 		peers:   func() []store.Peer { return nil },
 		blocks:  make(chan *PendingBlock, verdictstore.MaxLag),
 		stopped: make(chan struct{}),
+
+		afterStep: func() error { return nil },
 	}
 }
 
-// fetchFromPeers lets the writer fetch from the other members that network.toml has at the time.
+// otherMembers returns the other members that network.toml has now.
+func otherMembers(n *node.Node) []string {
+	return slices.DeleteFunc(n.Net.CurrentTopology().Names(n.Role), func(name string) bool { return name == n.Name })
+}
+
+// fetchFromPeers lets the writer fetch from the other members.
 func (w *blockWriter) fetchFromPeers(n *node.Node) {
-	others := func() []string {
-		return slices.DeleteFunc(n.Net.CurrentTopology().Names(n.Role), func(name string) bool { return name == n.Name })
-	}
 	w.sources = func() (sources []verdictstore.Source) {
-		for _, peer := range others() {
+		for _, peer := range otherMembers(n) {
 			sources = append(sources, func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error {
 				return n.Transport.Fetch(ctx, peer, recordTransfer, record.Encode(from), read)
 			})
@@ -72,7 +78,7 @@ func (w *blockWriter) fetchFromPeers(n *node.Node) {
 		return sources
 	}
 	w.peers = func() (peers []store.Peer) {
-		for _, peer := range others() {
+		for _, peer := range otherMembers(n) {
 			peers = append(peers, func(ctx context.Context, want store.Span, read func(*bufio.Reader) error) error {
 				return n.Transport.Fetch(ctx, peer, repairTransfer, protobuf.Encode(new(protocol.WantStoredBlocks(want))), read)
 			})
@@ -156,6 +162,9 @@ func (w *blockWriter) run(ctx context.Context) (err error) {
 	defer retry.Stop()
 	var next *PendingBlock // a block from the queue that the record cannot take yet
 	for attempt := 0; err == nil; {
+		if err := w.afterStep(); err != nil {
+			return err
+		}
 		queue := w.blocks
 		if next != nil {
 			queue = nil

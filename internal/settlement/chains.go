@@ -52,6 +52,9 @@ func (m *Member) ownActions() (actions [][]byte) {
 	if slices.ContainsFunc(m.machine.genesis.Chains, mayLeave) {
 		actions = append(actions, record.Complete(height))
 	}
+	if m.asksForSnapshot() {
+		actions = append(actions, []byte(record.Snapshot))
+	}
 	return actions
 }
 

@@ -98,7 +98,7 @@ func (m *Member) answerWantStatus(
 	}
 	if m.attestor != nil && !slices.Contains(m.sequencers, asker) {
 		if want.Attestation == nil || want.Attestation.Height < status.Height {
-			status.Attestation = m.attestor.attest(status.Height)
+			status.Attestation = m.attestor.attest(status)
 		}
 	}
 	if want.Progress != nil {

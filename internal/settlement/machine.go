@@ -5,7 +5,7 @@
 // do so through a follower. hold.go holds withdrawals back while promises may be missing from the record. machine.go is
 // the replicated state machine, which turns entries into pending blocks. blockwriter.go encodes, judges and stores
 // those blocks, off the event loop.
-// chains.go follows the list of chains. eras.go issues the sequencers' eras, and carries out overrides.
+// pages.go keeps the cashbook. chains.go follows the list of chains. eras.go issues the sequencers' eras, and carries out overrides.
 // end.go finds out whether the member is current, and actionapi.go accepts actions from clients.
 // Machine and Member are pure, and run.go gives them a disk, a network and a verdictstore.Store.
 // election.go decides when the members' disks allow an election, and owndisk.go describes this member's.

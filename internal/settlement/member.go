@@ -56,6 +56,9 @@ type Member struct {
 	log        Log
 	net        protocol.Sender
 	attestor   *attestor // nil in a member that has no certificate, as in a simulation
+	// needsSnapshot is pagestore.Store.NeedsSnapshot, or nil. The leader asks for none before the height nextSnapshot.
+	needsSnapshot func() bool
+	nextSnapshot  uint64
 
 	ready       bool
 	height      uint64    // the machine's height at the last Flush
@@ -301,8 +304,7 @@ func (m *Member) takePost(from string, post *protocol.PostBlocks) {
 		if len(queue) >= record.MaxRollups || size >= record.MaxHashes*common.HashLength || !hashesMatchHeader(&r) {
 			break
 		}
-		paysTooEarly := b.Header.Payments != "" && m.machine.writer.SettlementStatus().Release < genesis.Release3
-		if paysTooEarly || r.CheckExecuted(&g.Chains[chain]) != nil {
+		if r.CheckExecuted(&g.Chains[chain]) != nil {
 			break
 		}
 		queue = append(queue, r)

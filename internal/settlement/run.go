@@ -81,6 +81,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	member := NewMember(n.Net, n.Name, machine, log, n.Transport)
 	member.attestor = &attestor{network: n.Net.Genesis.Hash(), identity: identity}
+	pages := openPages(n, member.attestor)
+	writer.afterStep = (&pageFeeder{record: store, pages: pages, attestor: member.attestor}).feed
+	member.needsSnapshot = pages.NeedsSnapshot
 	witnesses := newWitnesses(&n.Net.Topology, n.Net.Current, member.attestor.isGenuine)
 	witnesses.hasRelease5 = member.hasRelease5
 	if err := witnesses.waiveAtStart(n.Waived); err != nil {
@@ -104,12 +107,12 @@ func Run(ctx context.Context, n *node.Node) error {
 		}
 		return writer.SettlementStatus().Chains
 	}
-	inventory, keepers, stopKeepers := copies.Host(n, finalBlocks, gate.turn)
+	inventory, keepers, stopKeepers := copies.Host(n, finalBlocks, pages, gate.turn)
 	defer stopKeepers()
 	n.Status = func() (bool, map[string]any) {
 		status := queries.Status()
 		held, hasCopies := inventory()
-		status["copies"] = held
+		status["copies"], status["cashbookPage"] = held, pages.Last().Height
 		status["leader"], status["unheard"], status["replicas"] = log.Leading(), log.Contact().Unheard, log.List()
 		if status["problem"] == nil && disk.IsNearlyFull(n.DataDir) {
 			status["problem"] = "its disk is nearly full, and no promises are made while that holds for most members; " +
@@ -144,7 +147,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	)
 	offerTransfers(n, store, queries)
 	repair := func(ctx context.Context) error { return store.KeepRepairing(ctx, writer.peers) }
-	err = queries.Run(ctx, n, actor{electorate, member, queries, keepers, gate}, writer.run, repair, own.unmarkWhenComplete)
+	err = queries.Run(ctx, n, actor{electorate, member, queries, keepers, gate}, writer.run, pages.Run, repair, own.unmarkWhenComplete)
 	return errors.Join(err, files.Close())
 }
 

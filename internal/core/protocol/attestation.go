@@ -5,6 +5,9 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/page"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // An Attestation is a member's signed word that the record has reached a height. Only members can make one, so members
@@ -12,12 +15,32 @@ import (
 type Attestation struct {
 	Height      uint64 `pb:"1"`
 	Certificate []byte `pb:"2"` // the member's, in DER
-	Signature   []byte `pb:"3"` // of AttestedText
+	Signature   []byte `pb:"3"` // of Text
+	// Page is the cashbook's last page up to Height, and Recorded the last sequence number that the record had passed by
+	// then. Both are zero before release 6.
+	Page     page.ID          `pb:"4" rlp:"optional"`
+	Recorded promise.Sequence `pb:"5" rlp:"optional"`
 }
 
-// AttestedText returns what a member signs, for the network with that genesis hash.
-func AttestedText(network common.Hash, height uint64) []byte {
-	return binary.BigEndian.AppendUint64(slices.Concat([]byte("Keelhaul record height\x00"), network[:]), height)
+// Text returns what the member signs, for the network with that genesis hash.
+func (a *Attestation) Text(network common.Hash) []byte {
+	text := binary.BigEndian.AppendUint64(slices.Concat([]byte("Keelhaul record height\x00"), network[:]), a.Height)
+	if a.Page == (page.ID{}) && a.Recorded == 0 {
+		return text
+	}
+	text = binary.BigEndian.AppendUint64(append(text, a.Page.Hash[:]...), a.Page.Height)
+	return binary.BigEndian.AppendUint64(text, uint64(a.Recorded))
+}
+
+// CashbookPages names the transfer in which a member sends a chain's node, or another member, pages of the cashbook, each with
+// an Attestation. The argument is a WantPages. Package pagestore encodes them.
+const CashbookPages = "cashbook-pages"
+
+// WantPages asks for the pages of the settlement blocks after After. The member waits a moment for that of Through. If it has a
+// snapshot after After, it starts with that.
+type WantPages struct {
+	After   uint64 `pb:"1"`
+	Through uint64 `pb:"2"`
 }
 
 // SeenPath is where an oracle tells a member how far it has the record, with GET SeenPath?height=N over mutual TLS.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/page"
 	"github.com/keelhaul/keelhaul/internal/core/role"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -169,6 +170,8 @@ type SettlementStatus struct {
 	Release genesis.Release `pb:"60"`
 	// Deposits has the hashes of the announced deposits' transfers, one after another. It is empty before release 4.
 	Deposits []byte `pb:"131"`
+	// Page is the cashbook's last page. It is zero before release 6.
+	Page page.ID `pb:"300"`
 }
 
 // AskedAt returns when the question was sent, for its sender, who gets the answer now. A link that lags delivers a

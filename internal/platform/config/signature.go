@@ -3,6 +3,9 @@ package config
 import (
 	"crypto/ed25519"
 	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
 )
 
 // Sign returns this identity's certificate, and its signature of text. The text must begin with words that name its
@@ -14,12 +17,44 @@ func (id *Identity) Sign(text []byte) (certificate, signature []byte) {
 
 // SignerOf checks the results of another node's Sign, and returns that node.
 func (id *Identity) SignerOf(text, certificate, signature []byte) (Node, error) {
-	parsed, err := x509.ParseCertificate(certificate)
-	if err == nil {
-		err = parsed.CheckSignature(x509.PureEd25519, text, signature)
-	}
+	parsed, err := checkSigned(text, certificate, signature)
 	if err != nil {
 		return Node{}, err
 	}
 	return id.Recognize(parsed)
+}
+
+// ErrNoSigner is wrapped by the error of PastSignerOf for a signature that does not count.
+var ErrNoSigner = errors.New("not signed by a node of " + TopologyFile)
+
+// PastSignerOf is SignerOf for what a stopped disk holds. It needs no key, and the certificate may have expired since. But its
+// owner must be in network.toml.
+func (n *Network) PastSignerOf(text, certificate, signature []byte) (Node, error) {
+	trusted, err := n.readAuthorities()
+	if err != nil {
+		return Node{}, err
+	}
+	parsed, err := checkSigned(text, certificate, signature)
+	if err != nil {
+		return Node{}, fmt.Errorf("%w: %w", ErrNoSigner, err)
+	}
+	name, roles, issuer := parsed.Subject.CommonName, parsed.Subject.OrganizationalUnit, trusted.issuerOf(parsed)
+	owner, isListed := n.Node(name)
+	switch {
+	case issuer == nil || issuer.Subject.CommonName == gatewayAuthorityName || parsed.CheckSignatureFrom(issuer) != nil:
+		return Node{}, fmt.Errorf("%w: no present authority has issued the certificate of %q", ErrNoSigner, name)
+	case !isListed || (len(roles) > 0 && Role(roles[0]) != owner.Role):
+		return Node{}, fmt.Errorf("%w: %q is not listed in that role", ErrNoSigner, name)
+	case slices.ContainsFunc(n.Removed(), func(revocation string) bool { return revokes(revocation, parsed) }):
+		return Node{}, fmt.Errorf("%w: that certificate of %s has been revoked", ErrNoSigner, name)
+	}
+	return owner, nil
+}
+
+func checkSigned(text, certificate, signature []byte) (*x509.Certificate, error) {
+	parsed, err := x509.ParseCertificate(certificate)
+	if err != nil {
+		return nil, err
+	}
+	return parsed, parsed.CheckSignature(x509.PureEd25519, text, signature)
 }

@@ -8,6 +8,7 @@
 //     block only once a Quorum of its keepers has reported it.
 //   - A keeper prunes only what its chain has pruned, and nothing from its own checkpoint's block on. So any majority
 //     of the keepers has a checkpoint and every final block after it.
+//   - A keeper takes no payout, and no checkpoint, for which its own node's pages of the cashbook do not account.
 //   - A block that is missing, at a keeper or at the chain, is asked for by its hash, which the block after it gives.
 //
 // Every transfer is fetched by the node that wants the data, on a connection of its own. feed.go is the chain's side of

@@ -33,6 +33,7 @@ type source struct {
 	store    *blockstore.Store
 	feed     *Feed
 	head     protocol.Header
+	payments genesis.EncodedPayments // those of the next block
 	reported atomic.Pointer[protocol.Copied]
 	saved    atomic.Pointer[protocol.Header] // the block of the checkpoint
 }
@@ -70,7 +71,7 @@ func (s *source) seal() blockstore.ID {
 	run := blockstore.Run{Start: protocol.Cursor{Block: number}, Legs: []blockstore.Leg{leg}}
 	s.head = protocol.Header{
 		ChainID: s.head.ChainID, Number: number, ParentHash: s.head.Hash(s.genesis),
-		TxRoot: protocol.TxRoot([]common.Hash{leg.Hash}),
+		TxRoot: protocol.TxRoot([]common.Hash{leg.Hash}), Payments: s.payments,
 	}
 	check(s.t, errors.Join(s.log.Append(run.AppendTo(nil)), s.log.Append(blockstore.EncodeSeal(&s.head, 1))))
 	return blockstore.ID{Number: number, Hash: s.head.Hash(s.genesis)}

@@ -20,12 +20,14 @@ type follower struct {
 	durable    protocol.Copied // what appended was at the last fsync
 	reported   protocol.Copied // the last report on this feed
 	hasSkipped bool            // whether records of this feed were dropped because the copy was full
-	buffer     []byte
+	// withheld is nil, or a block of this feed that was dropped with all later records, because the cashbook lacked its payouts.
+	withheld *protocol.Header
+	buffer   []byte
 }
 
 // follow reads the feed until it breaks off.
 func (f *follower) follow(ctx context.Context) error {
-	f.reported, f.hasSkipped = protocol.Copied{}, false
+	f.reported, f.hasSkipped, f.withheld = protocol.Copied{}, false, nil
 	defer f.isFed.Store(false)
 	argument := protobuf.Encode(&f.appended)
 	node, ctx, release := f.feeders.use(ctx)
@@ -60,6 +62,9 @@ func (f *follower) append(encoded []byte) error {
 	if err != nil {
 		return err
 	}
+	if f.withholds(&record) {
+		return nil
+	}
 	if err := f.log.Append(encoded); err != nil || record.Kind != blockstore.SealRecord {
 		return OwnDisk(err)
 	}
@@ -76,6 +81,18 @@ func (f *follower) append(encoded []byte) error {
 	f.appended.Last, f.appended.Hash = b.Header.Number, b.Hash
 	f.feeders.noteCopied(b.ID())
 	return nil
+}
+
+// withholds reports whether a record must be dropped for now. A feed that goes back, after a rebuild, has another block.
+func (f *follower) withholds(record *blockstore.Record) bool {
+	if f.withheld != nil && record.Start.Block > f.withheld.Number {
+		return true
+	}
+	f.withheld = nil
+	if record.Kind == blockstore.SealRecord && f.checkBlock(&record.Header) != nil {
+		f.withheld = &record.Header
+	}
+	return f.withheld != nil
 }
 
 // endBatch reads the Manifest, and reports the copied blocks. It does so even if none is new, as a report may be lost.
@@ -103,6 +120,9 @@ func (f *follower) endBatch(in *bufio.Reader) error {
 	}
 	if f.hasSkipped && !f.isFull.Load() {
 		return errors.New("the copy has room again for what it has skipped")
+	}
+	if f.withheld != nil && f.checkBlock(f.withheld) == nil {
+		return errors.New("the cashbook has caught up with a block that was dropped")
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/pagestore"
 )
 
 // Dir returns where the node with that data directory keeps its copy of a chain.
@@ -39,6 +40,7 @@ type host struct {
 	node     *node.Node
 	loadTurn chan struct{}
 	record   Record
+	pages    *pagestore.Store
 	workers  sync.WaitGroup
 	// keepers holds each running *Keeper, by its chain's name.
 	keepers sync.Map
@@ -63,10 +65,10 @@ type Inventory func() (copies []api.Copy, hasCaughtUp bool)
 
 // Host makes a node of any role a keeper of the network's chains, as they come and go, until stop is called. The copy
 // of a chain that has left is erased. A failure of the disk stops the node. Call Host before the node runs.
-// loadTurn is Config.LoadTurn.
-func Host(n *node.Node, record Record, loadTurn chan struct{}) (inventory Inventory, hear Listener, stop func()) {
+// pages and loadTurn are those of Config.
+func Host(n *node.Node, record Record, pages *pagestore.Store, loadTurn chan struct{}) (inventory Inventory, hear Listener, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	h := &host{node: n, record: record, loadTurn: loadTurn, stops: map[string]func(){}}
+	h := &host{node: n, record: record, pages: pages, loadTurn: loadTurn, stops: map[string]func(){}}
 	for name, serve := range keeperTransfers {
 		n.Transport.Offer(name, func(asker config.Node, argument []byte, w io.Writer) error {
 			if k, isKept := h.keepers.Load(asker.ChainName()); isKept {
@@ -167,7 +169,7 @@ func (h *host) start(ctx context.Context, g *genesis.Genesis, chain string) {
 	k := NewKeeper(Config{
 		Genesis: g, Tuning: &n.Net.Tuning, Chain: chain, Dir: Dir(n.DataDir, chain),
 		Fetch: n.Transport.Fetch, Net: n.Transport, Logger: n.Logger, LoadTurn: h.loadTurn,
-		Final: h.finalOf(g.ChainByName(chain)), Peers: h.peers,
+		Final: h.finalOf(g.ChainByName(chain)), Pages: h.pages, Peers: h.peers,
 	})
 	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name:        "keelhaul_copy_whole_block",

@@ -21,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/pagestore"
 	"github.com/keelhaul/keelhaul/internal/rollup/prunedindex"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -53,6 +54,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Final returns the chain's last final block by the record. That is not known while this node catches up.
 	Final func() (final blockstore.ID, isKnown bool)
+	// Pages is this node's cashbook. Without it, the copy takes everything.
+	Pages *pagestore.Store
 	// Peers returns the other keepers.
 	Peers func() []string
 	// LoadTurn, if set, passes one token among a node's keepers. Only its holder reads what its copy held before the
@@ -102,6 +105,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	}
 	rules := &k.Genesis.Chains[k.Genesis.ChainByName(k.Chain)]
 	repairer := NewRepairer(k.store, rules, k.fetchFromFeeder, []string{k.Chain})
+	repairer.Check = k.checkBlock
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.Go(func() error { return Repeat(ctx, redialDelay, (&follower{Keeper: k, log: log}).follow) })
 	workers.Go(func() error {
@@ -116,6 +120,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 		}
 		fetch := AsChain(k.Fetch, k.Chain)
 		peers := &peerCopier{Keeper: k, fetch: fetch, repairer: NewRepairer(k.store, rules, fetch, nil), log: log}
+		peers.repairer.Check = k.checkBlock
 		peers.postpone()
 		return Repeat(ctx, feedInterval, func(ctx context.Context) error {
 			if !k.isFed.Load() {
@@ -128,6 +133,22 @@ func (k *Keeper) Run(ctx context.Context) error {
 	})
 	if err := errors.Join(workers.Wait(), k.store.Close(), k.closeIndex()); err != nil {
 		return fmt.Errorf("keep the copy of %s: %w", k.Chain, err)
+	}
+	return nil
+}
+
+// checkBlock returns an error if the copy must do without a block, until this node's cashbook has its payouts.
+func (k *Keeper) checkBlock(h *protocol.Header) error {
+	if k.Pages == nil {
+		return nil
+	}
+	return k.Pages.CheckBlock(k.Genesis.ChainByName(k.Chain), h)
+}
+
+// checkCheckpoint returns an error unless this node's cashbook has reached a checkpoint's block.
+func (k *Keeper) checkCheckpoint(block promise.BlockNumber) error {
+	if k.Pages != nil && block > k.Pages.Booked(k.Genesis.ChainByName(k.Chain)).Final {
+		return fmt.Errorf("this disk's cashbook has yet to reach block %d", block)
 	}
 	return nil
 }
@@ -182,7 +203,9 @@ func (k *Keeper) complete(ctx context.Context, repairer *Repairer, log *disk.Log
 	var err error
 	if uint64(m.Checkpoint) > k.checkpoint.Load() {
 		read := func(in *bufio.Reader) error { return k.saveCheckpoint(ctx, in, log) }
-		err = k.fetchFromFeeder(ctx, k.Chain, protocol.ChainCheckpoint, nil, read)
+		if err = k.checkCheckpoint(m.Checkpoint); err == nil {
+			err = k.fetchFromFeeder(ctx, k.Chain, protocol.ChainCheckpoint, nil, read)
+		}
 	}
 	if k.isFull.Load() {
 		return err
@@ -231,6 +254,9 @@ func (k *Keeper) proveWhole(final promise.BlockNumber) bool {
 func (k *Keeper) saveCheckpoint(ctx context.Context, in *bufio.Reader, log *disk.Log) error {
 	var head checkpointHead
 	if err := wire.ReadRLP(in, &head); err != nil || uint64(head.Final.Number) <= k.checkpoint.Load() {
+		return err
+	}
+	if err := k.checkCheckpoint(head.Final.Number); err != nil {
 		return err
 	}
 	// A limit on accounts that has been lowered removes none.

@@ -56,6 +56,9 @@ func ServeCheckpoint(path string, w io.Writer) error {
 
 // A Repairer fills the holes of a Store with the blocks of its peers. It is for one goroutine.
 type Repairer struct {
+	// Check, if it is set, may refuse a block. That counts as a failure of the peer, so the block is asked for again.
+	Check func(*protocol.Header) error
+
 	store         *blockstore.Store
 	fetch         Fetch
 	peers         []string // in the order in which to ask
@@ -171,6 +174,9 @@ func (r *Repairer) receive(in *bufio.Reader, wanted *span) error {
 			return nil
 		}
 		records, err := r.readBlock(in)
+		if err == nil && r.Check != nil {
+			err = r.checkSeal(records[len(records)-1])
+		}
 		if err != nil {
 			return err
 		}
@@ -184,6 +190,14 @@ func (r *Repairer) receive(in *bufio.Reader, wanted *span) error {
 			return nil
 		}
 	}
+}
+
+func (r *Repairer) checkSeal(encoded []byte) error {
+	seal, err := blockstore.Decode(encoded)
+	if err != nil {
+		return err
+	}
+	return r.Check(&seal.Header)
 }
 
 // readBlock reads log records up to a seal.

@@ -1,0 +1,124 @@
+package pagestore
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/core/protobuf"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+)
+
+const (
+	// serveWait is how long a member waits for a page that it is asked for. A status may tell of one that is being written.
+	serveWait = 250 * time.Millisecond
+	// A member has leastPatience to begin its answer, since a payout is due two seconds after its page. That doubles after
+	// each round in vain, for a slow link, up to mostPatience.
+	leastPatience = 750 * time.Millisecond
+	mostPatience  = 6 * time.Second
+)
+
+// A Fetch is transport.Transport.Fetch.
+type Fetch = func(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error
+
+// Serve serves the transfer protocol.CashbookPages. It signs each page anew, since the member that it came from may have
+// been removed.
+func (s *Store) Serve(argument []byte, w io.Writer, sign func(*protocol.Attestation)) error {
+	var want protocol.WantPages
+	if err := protobuf.Decode(argument, &want); err != nil {
+		return err
+	}
+	s.await(want.Through)
+	for _, h := range s.after(want.After) {
+		p, err := s.read(h.ID)
+		if err != nil {
+			return err
+		}
+		sign(&p.Attestation)
+		if err := rlp.Encode(w, p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// await waits for the page of a height, for at most serveWait.
+func (s *Store) await(height uint64) {
+	timeout := time.After(serveWait)
+	for changed := s.Changed(); s.Last().Height < height; changed = s.Changed() {
+		select {
+		case <-changed:
+		case <-timeout:
+			return
+		}
+	}
+}
+
+// A fetcher gets the pages that a Store lacks.
+type fetcher struct {
+	*Store
+	patience time.Duration
+}
+
+// askMembers asks the members in turn for the page of the latest Mark, first the one that has told of it. It stops early for
+// a page that is offered. Its error is a failure of the disk.
+func (f *fetcher) askMembers(ctx context.Context) (isSupplied bool, err error) {
+	_, mark, _ := f.lack()
+	members := f.Members()
+	first := max(0, slices.Index(members, mark.From))
+	f.patience = min(max(2*f.patience, leastPatience), mostPatience)
+	for _, member := range slices.Concat(members[first:], members[:first]) {
+		if err := f.ask(ctx, member, mark.Page.Height); err != nil {
+			return false, err
+		}
+		if f.Last().Height >= mark.Page.Height {
+			f.patience = 0
+			return true, nil
+		}
+		if len(f.offered) > 0 && f.hasLost() {
+			return false, nil // That may be the snapshot.
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.isLost = true
+	return false, nil
+}
+
+func (s *Store) hasLost() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.isLost
+}
+
+// ask stores what one member has. Its error is a failure of the disk.
+func (f *fetcher) ask(ctx context.Context, member string, through uint64) (diskErr error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(f.patience, cancel)
+	defer timer.Stop()
+	argument := protobuf.Encode(&protocol.WantPages{After: f.Last().Height, Through: through})
+	err := f.Fetch(ctx, member, protocol.CashbookPages, argument, func(in *bufio.Reader) error {
+		for diskErr == nil {
+			if _, err := in.Peek(1); err != nil {
+				return err
+			}
+			timer.Stop()
+			p, err := readSigned(in)
+			if err != nil {
+				return err
+			}
+			diskErr = f.add(p)
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, io.EOF) {
+		f.Logger.Debug("could not fetch the cashbook's pages", "error", err)
+	}
+	return diskErr
+}
