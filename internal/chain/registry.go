@@ -53,7 +53,7 @@ func testify(ctx context.Context, n *node.Node) (stop func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	report := &protocol.WantSettlementStatus{Attestation: store.SavedAttestation(n.DataDir)}
+	report := &protocol.WantSettlementStatus{Attestation: store.SavedAttestation(disk.OS, n.DataDir)}
 	ctx, cancel := context.WithCancel(ctx)
 	var teller sync.WaitGroup
 	teller.Go(func() {

@@ -44,6 +44,7 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 		node:  n, disk: store, net: n.Transport, network: n.Net, rules: state.Rules(),
 	}
 	p.Remember(store.Proofs())
+	p.UseCashbook(store.BookedPayouts)
 	p.publish()
 	p.registerMetrics(n)
 	n.Status, n.Leaving = p.status, p.prepareToStop
@@ -118,6 +119,7 @@ func (p *process) status() (bool, map[string]any) {
 	}
 	isRepaired := p.disk.History.IsRepaired()
 	fields["repairing"] = !isRepaired || p.disk.History.IsFillingIndex()
+	fields["cashbookPage"] = p.disk.Pages.Last().Height
 	return isFit && isRepaired, fields
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
@@ -35,7 +36,7 @@ func TestAChainsNodeSavesAnAttestationBeforeItsEventLoopSeesIt(t *testing.T) {
 	Want(t, "error", Run(stopped, n), nil)
 
 	n.Prepare("settlement-1", []any{&protocol.SettlementStatus{Height: 7, Attestation: &protocol.Attestation{Height: 7}}})
-	if a := store.SavedAttestation(n.DataDir); a == nil || a.Height != 7 {
+	if a := store.SavedAttestation(disk.OS, n.DataDir); a == nil || a.Height != 7 {
 		t.Errorf("the disk has the attestation %+v", a)
 	}
 }

@@ -80,8 +80,7 @@ func (p *process) followTwin(ctx context.Context, order machine.FetchOrder) erro
 }
 
 func (p *process) adoptAll(ctx context.Context, order machine.FetchOrder, blocks *blockstore.Store) error {
-	rules := &p.node.Net.Current().Chains[p.published.Load().Index]
-	hole, err := copies.NewRepairer(blocks, rules, p.node.Transport.Fetch, order.Keepers).Fill(ctx, order.After+1, order.Goal)
+	hole, err := p.disk.NewRepairer(blocks, order.Keepers).Fill(ctx, order.After+1, order.Goal)
 	if hole != nil && len(order.Keepers)-len(hole.Failures) >= copies.Quorum(len(order.Keepers)) {
 		return fmt.Errorf("fetch block %d: %w", hole.Number, store.ErrNoCopy)
 	} else if hole != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/keelhaul/keelhaul/internal/chain/store"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -12,6 +13,9 @@ import (
 
 // readPages collects the pages of the cashbook in the data directory of a member or of a chain's node.
 func (s *Survey) readPages(dir string) error {
+	if a := store.SavedAttestation(s.FS, dir); a != nil { // It may be of a later block than the last page's.
+		s.pages.Attest(*a)
+	}
 	var first, last uint64
 	damaged, err := pagestore.Read(s.FS, dir, func(p *pagestore.Signed) {
 		if last = p.Attestation.Page.Height; first == 0 {

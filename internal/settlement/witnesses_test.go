@@ -10,7 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/page"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
@@ -87,22 +90,31 @@ func TestOnlyAMemberOfThisNetworkCanAttestAHeight(t *testing.T) {
 		must(t, err)
 		return &attestor{network: c.Genesis.Hash(), identity: identity}
 	}
-	raised, predecessor := *attestorOf(c, "settlement-2").attest(7), attestorOf(c, "settlement-2")
+	raised, predecessor := *attestorOf(c, "settlement-2").attest(&protocol.SettlementStatus{Height: 7}), attestorOf(c, "settlement-2")
 	raised.Height++
 	predecessor.network[0]++
+	booked := &protocol.SettlementStatus{Height: 7, Recorded: 5, Page: page.ID{Height: 6, Hash: common.Hash{1}}}
+	changed := func(change func(*protocol.Attestation)) *protocol.Attestation {
+		a := attestorOf(c, "settlement-2").attest(booked)
+		change(a)
+		return a
+	}
 	judge := attestorOf(c, "settlement-1")
 	for name, attestation := range map[string]*protocol.Attestation{
-		"a chain's":         attestorOf(c, c.Genesis.Chains[0].Name).attest(7),
-		"another network's": attestorOf(other, "settlement-2").attest(7),
-		"a predecessor's":   predecessor.attest(7),
+		"a chain's":         attestorOf(c, c.Genesis.Chains[0].Name).attest(&protocol.SettlementStatus{Height: 7}),
+		"another network's": attestorOf(other, "settlement-2").attest(&protocol.SettlementStatus{Height: 7}),
+		"a predecessor's":   predecessor.attest(&protocol.SettlementStatus{Height: 7}),
 		"a raised":          &raised,
+		"another page's":    changed(func(a *protocol.Attestation) { a.Page.Hash[0]++ }),
+		"no page's":         changed(func(a *protocol.Attestation) { a.Page, a.Recorded = page.ID{}, 0 }),
+		"another number's":  changed(func(a *protocol.Attestation) { a.Recorded++ }),
 		"an empty":          {Height: 7},
 	} {
 		if judge.isGenuine(attestation) {
 			t.Errorf("%s attestation is believed", name)
 		}
 	}
-	if !judge.isGenuine(attestorOf(c, "settlement-2").attest(7)) {
+	if !judge.isGenuine(attestorOf(c, "settlement-2").attest(&protocol.SettlementStatus{Height: 7})) {
 		t.Error("a member's attestation is not believed")
 	}
 }

@@ -88,6 +88,7 @@ type Chain struct {
 	trail     trail
 	proofs    []*currencyProof // oldest first
 	departure departure
+	booking   booking
 
 	// suggestedTip is what wallets should add to the base fee. Any goroutine may read it.
 	suggestedTip atomic.Uint64

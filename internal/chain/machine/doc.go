@@ -13,6 +13,7 @@
 //   - A final block never changes. The chain does not use the state on its disk until it has found settlement's final
 //     block there. If the disk lacks or contradicts that block, the state is rebuilt.
 //   - A rebuild erases nothing, and keeps the highest sequence number. It needs only the copies, and no sequencer.
+//   - No payout is sealed before the disk has the pages of the cashbook that made it.
 //   - Settlement never goes back. A chain that finds it without a final block stops.
 //
 // # Files
@@ -22,7 +23,7 @@
 //   - sources.go chooses the sequencer from which legs are pulled, and answers Pings.
 //   - verify.go and state.go check legs, charge their senders and seal blocks. execute.go has them executed.
 //   - finality.go posts blocks to settlement, and checks the chain's blocks against the final ones.
-//   - announcements.go holds back the blocks for which the record may have news.
+//   - announcements.go holds back the blocks for which the record may have news, and cashbook.go the payouts.
 //   - keepers.go tells which blocks have been copied.
 //   - twin.go, trailing.go and currency.go are for a chain with a standby, and leaving.go announces a stop.
 //   - checkpoint.go has the format of checkpoints, and restore.go replays the log on top of one.

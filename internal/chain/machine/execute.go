@@ -11,7 +11,7 @@ import (
 func (c *Chain) sealClosed() {
 	s := c.state
 	before := s.Head()
-	for s.Head().Header.Number < s.closed && c.knowsNextPayments() {
+	for s.Head().Header.Number < s.closed && !c.noteBooked() && c.knowsNextPayments() {
 		b := s.nextBlock()
 		result, isReady := c.engine.Execute(&engine.Order{Header: b.Header, Legs: b.legs})
 		if !isReady {

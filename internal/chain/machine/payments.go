@@ -23,14 +23,28 @@ func (s *State) nextPayments(b *Block) genesis.EncodedPayments {
 	if !hasBegun {
 		return ""
 	}
-	var payouts []promise.Payout
+	return s.paymentsWith(b, s.booked(s.payoutsDueIn(b.Header.Number)))
+}
+
+// payoutsDueIn returns the payouts that are due in the block after the last sealed one.
+func (s *State) payoutsDueIn(number promise.BlockNumber) (payouts []promise.Payout) {
+	sealMs := uint64(s.genesis.SealMs(s.chain, number))
 	for _, next := range s.uncreditedPayouts() {
 		if next.DueMs > sealMs || len(payouts) == payments.MaxPayouts {
 			break
 		}
 		payouts = append(payouts, next.Payout)
 	}
-	return s.paymentsWith(b, payouts)
+	return payouts
+}
+
+// booked returns those of the next payouts that the disk's cashbook has.
+func (s *State) booked(next []promise.Payout) []promise.Payout {
+	if s.bookedPayouts == nil || len(next) == 0 {
+		return next
+	}
+	credited := s.lastPayments().PayoutCount
+	return next[:min(uint64(len(next)), max(*s.bookedPayouts, credited)-credited)]
 }
 
 // withFormerTimes gives the overdue payouts their times back, unless those have yet to come. A node that catches up would

@@ -32,6 +32,8 @@ type State struct {
 	promisedGasLimit uint64
 	// due is from the latest settlement status. It is nil before release 3.
 	due *protocol.DuePayments
+	// bookedPayouts, unless it is nil, is how many payouts the chain may have credited. See cashbook.go.
+	bookedPayouts *uint64
 
 	genesis  *genesis.Genesis
 	chain    int // the chain's index in the genesis

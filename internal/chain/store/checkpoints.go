@@ -40,8 +40,12 @@ func (d *Store) CheckpointBeforeStop(s *machine.State) {
 // IsCheckpointing reports whether a checkpoint is being written.
 func (d *Store) IsCheckpointing() bool { return d.checkpointing }
 
-// startCheckpoint writes a checkpoint in the background, at that many bytes a second. No other may be under way.
+// startCheckpoint writes a checkpoint in the background, at that many bytes a second, unless the cashbook lags. No other may
+// be under way.
 func (d *Store) startCheckpoint(s *machine.State, rate float64) {
+	if !d.isBooked(s.LastFinal()) {
+		return
+	}
 	checkpoint := s.Checkpoint(d.log.Next())
 	d.checkpointing = true
 	d.grownBytes = 0

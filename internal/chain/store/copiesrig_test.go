@@ -23,6 +23,7 @@ import (
 	. "github.com/keelhaul/keelhaul/internal/chain/chaintest"
 	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/chain/machinetest"
+	"github.com/keelhaul/keelhaul/internal/core/page"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
@@ -224,6 +225,17 @@ func (r *copiesRig) checkpoint() {
 
 // tryRebuild lets the chain, which has just started, try one rebuild. If that succeeds, the rig goes on from its state.
 func (r *copiesRig) tryRebuild() error {
+	r.noteFinal(page.ID{})
+	return r.tryRebuildAsBooked()
+}
+
+// noteFinal gives the disk a status in which the state's final block is final, and the cashbook ends with that page.
+func (r *copiesRig) noteFinal(last page.ID) {
+	r.disk.noteStatus("", &protocol.SettlementStatus{Page: last, Chains: []protocol.ChainFinality{{Final: r.State.LastFinal()}}})
+}
+
+// tryRebuildAsBooked is tryRebuild without a new status.
+func (r *copiesRig) tryRebuildAsBooked() error {
 	own := r.restored
 	target := machine.RebuildTarget{ID: r.State.FinalID(), Known: own.FinalID(), Keepers: Members}
 	target.Basis, target.Sequence = own.Promises()

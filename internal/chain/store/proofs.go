@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -31,16 +32,23 @@ type proofFile[T any] struct {
 
 func loadProof[T any](dataDir, name string) *proofFile[T] {
 	f := &proofFile[T]{path: filepath.Join(dataDir, name)}
-	file, err := os.Open(f.path)
+	f.written = readProof[T](disk.OS, f.path)
+	f.newest.Store(f.written)
+	return f
+}
+
+// readProof returns nil if the file is missing or damaged.
+func readProof[T any](fsys disk.FS, path string) *T {
+	file, err := fsys.OpenFile(path, os.O_RDONLY)
 	if err != nil {
-		return f
+		return nil
 	}
 	defer file.Close()
-	if stored := new(T); rlp.NewStream(file, maxProofBytes).Decode(stored) == nil {
-		f.written = stored
-		f.newest.Store(stored)
+	stored := new(T)
+	if rlp.NewStream(io.NewSectionReader(file, 0, maxProofBytes), maxProofBytes).Decode(stored) != nil {
+		return nil
 	}
-	return f
+	return stored
 }
 
 // save writes the newest proof, and fsyncs it if durably is set.
@@ -81,22 +89,22 @@ func (d *Store) Proofs() machine.Proofs {
 }
 
 // SavedAttestation returns the attestation in a data directory that no Store has open, or nil.
-func SavedAttestation(dataDir string) *protocol.Attestation {
-	return loadProof[protocol.Attestation](dataDir, "attestation").newest.Load()
+func SavedAttestation(fsys disk.FS, dataDir string) *protocol.Attestation {
+	return readProof[protocol.Attestation](fsys, filepath.Join(dataDir, "attestation"))
 }
 
 // SavingAttestations passes a peer's messages to receive only once their newest attestation is durable. So the chain
 // shows no block as final that it could not prove after a crash.
 func (d *Store) SavingAttestations(receive func(string, []any) []any) func(string, []any) []any {
 	return func(from string, messages []any) []any {
-		if !d.saveAttestations(messages) {
+		if !d.saveAttestations(from, messages) {
 			return nil // The node is stopping.
 		}
 		return receive(from, messages)
 	}
 }
 
-func (d *Store) saveAttestations(messages []any) (ok bool) {
+func (d *Store) saveAttestations(from string, messages []any) (ok bool) {
 	hasStatus := false
 	for _, message := range messages {
 		if relayed, isRelayed := message.(*protocol.RelayedSettlementStatus); isRelayed {
@@ -105,6 +113,7 @@ func (d *Store) saveAttestations(messages []any) (ok bool) {
 		if status, isStatus := message.(*protocol.SettlementStatus); isStatus {
 			hasStatus = true
 			d.keepIfNewest(status.Attestation)
+			d.noteStatus(from, status)
 		}
 	}
 	return !hasStatus || d.failOnError(d.attestation.save(true))

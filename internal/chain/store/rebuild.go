@@ -71,6 +71,9 @@ func (d *Store) resume(state *machine.State) {
 // leaves the older ones to the repair of the history. It erases nothing, and takes effect with the new checkpoint. After
 // a failure or a crash, the next rebuild uses the blocks that this one has brought.
 func (d *Store) rebuild(ctx context.Context, target machine.RebuildTarget) (*machine.State, error) {
+	if err := d.awaitBooked(ctx, target.Number); err != nil {
+		return nil, err
+	}
 	state, err := d.fetchState(ctx, target)
 	if err != nil {
 		return nil, err
@@ -129,7 +132,7 @@ func (d *Store) readFinalState(ctx context.Context, owner string) (state *machin
 
 // advance executes the final blocks up to the target. Each may come from this disk or from any keeper.
 func (d *Store) advance(ctx context.Context, state *machine.State, target machine.RebuildTarget) error {
-	repairer := copies.NewRepairer(d.Blocks, state.Rules(), d.fetch, target.Keepers)
+	repairer := d.NewRepairer(d.Blocks, target.Keepers)
 	hole, err := repairer.Fill(ctx, min(state.LastFinal()+1, target.Number), target.ID)
 	if err != nil {
 		return err

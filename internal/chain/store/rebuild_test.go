@@ -24,6 +24,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain/machinetest"
 	"github.com/keelhaul/keelhaul/internal/chain/rpc"
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/page"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
@@ -347,6 +348,7 @@ func TestADiskOfVersion1IsUploadedOnce(t *testing.T) {
 		r.storeVersion1()
 		r.startChain()
 		Want(t, "restored", r.restored.Digest(), r.State.Digest())
+		r.noteFinal(page.ID{})
 		r.disk.checkpointIfDue(r.Now, r.restored)
 		Want(t, "checkpoints begun", len(r.disk.jobs), 1)
 		r.checkpoint()

@@ -22,6 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
+	"github.com/keelhaul/keelhaul/internal/rollup/pagestore"
 	"github.com/keelhaul/keelhaul/internal/rollup/prunedindex"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -45,13 +46,15 @@ const (
 const pruneInterval = 250 * time.Millisecond
 
 // Store is the Store of a real node. The event loop only appends to the log. One goroutine fsyncs, a second indexes
-// and prunes, a third runs the long jobs, which are checkpoints and rebuilds, and a fourth repairs the history.
+// and prunes, a third runs the long jobs, which are checkpoints and rebuilds, a fourth repairs the history, and a fifth
+// keeps the pages of the cashbook.
 type Store struct {
 	node    *node.Node
 	chain   int
 	log     *disk.Log // the main log of blocks
 	Blocks  *blockstore.Store
 	History *history.History
+	Pages   *pagestore.Store
 	feed    *copies.Feed
 	fetch   copies.Fetch
 	saved   atomic.Pointer[savedCheckpoint]
@@ -95,6 +98,7 @@ func Open(n *node.Node, chain int) (*Store, *machine.State, error) {
 		wake:  make(chan struct{}, 1),
 		jobs:  make(chan func(context.Context) error, 2),
 	}
+	d.Pages = d.newPages()
 	d.attestation = loadProof[protocol.Attestation](n.DataDir, "attestation")
 	d.voucher = loadProof[protocol.Voucher](n.DataDir, "voucher")
 	var state *machine.State
@@ -214,6 +218,7 @@ func (d *Store) Start() (stop func() error) {
 	var workers sync.WaitGroup
 	ticker := time.NewTicker(pruneInterval)
 	workers.Go(func() { d.failOnError(handleEach(ctx, d.wake, func(struct{}) error { return d.fsync() })) })
+	workers.Go(func() { d.failOnError(d.Pages.Run(ctx)) })
 	workers.Go(func() {
 		tick := func(time.Time) error {
 			return errors.Join(d.voucher.save(false), d.received.prune(promise.BlockNumber(d.keptElsewhere.Load())), d.indexAndPrune())
@@ -225,7 +230,7 @@ func (d *Store) Start() (stop func() error) {
 	})
 	workers.Go(func() {
 		network := d.node.Net
-		repairer := copies.NewRepairer(d.Blocks, &network.Current().Chains[d.chain], d.fetch, machine.KeepersOf(&network.Topology))
+		repairer := d.NewRepairer(d.Blocks, machine.KeepersOf(&network.Topology))
 		repair := func(ctx context.Context) error {
 			repairer.SetPeers(machine.KeepersOf(network.CurrentTopology()))
 			return d.repairHistory(ctx, repairer)

@@ -305,7 +305,7 @@ func HeightOf(encoded []byte) uint64 {
 func (s *State) SettlementStatus() *protocol.SettlementStatus {
 	backing := s.Ledger.Backing()
 	status := &protocol.SettlementStatus{Height: s.Height, Escrow: &backing, Recorded: s.Recorded, Release: s.Release()}
-	status.RegistryVersion = s.genesis.RegistryVersion
+	status.RegistryVersion, status.Page = s.genesis.RegistryVersion, s.LastPage
 	status.Withdrawing = len(s.Ledger.Withdrawals) > 0
 	if status.Release >= genesis.Release4 {
 		status.Deposits = s.Transit.AwaitedHashes()

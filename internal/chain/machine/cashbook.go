@@ -1,0 +1,38 @@
+package machine
+
+import "time"
+
+// A chain seals no payout before its disk has the pages of the cashbook that made it. They come long before the payout is due,
+// unless something fails. A lone node then puts the payout off. One with a twin first waits, so that both seal the same block.
+
+// mostPageWait is how long a node with a twin waits for pages, and at most a quarter of the grace period. To differ from the
+// twin costs a rebuild, and to wait on would break promises.
+const mostPageWait = 5 * time.Second
+
+// booking says which payouts the disk's cashbook has.
+type booking struct {
+	count        func() uint64 // nil in a simulation
+	awaitedSince time.Time     // zero unless the next block has a payout that is not booked
+}
+
+// UseCashbook makes a new chain seal only as many payouts as count returns.
+func (c *Chain) UseCashbook(count func() uint64) { c.booking.count = count }
+
+// noteBooked holds back the payouts that the cashbook lacks, and reports whether the next block should wait for them.
+func (c *Chain) noteBooked() (mustWait bool) {
+	s, b := c.state, &c.booking
+	if b.count == nil {
+		return false
+	}
+	s.bookedPayouts = new(b.count())
+	due := s.payoutsDueIn(s.Head().Header.Number + 1)
+	if len(s.booked(due)) == len(due) {
+		b.awaitedSince = time.Time{}
+		return false
+	}
+	if b.awaitedSince.IsZero() {
+		b.awaitedSince = c.tickedAt
+	}
+	grace := time.Duration(int64(s.genesis.GraceBlocks)*s.genesis.SettlementBlockMs) * time.Millisecond
+	return c.HasTwin() && c.tickedAt.Sub(b.awaitedSince).Abs() < min(mostPageWait, grace/4)
+}
