@@ -46,6 +46,8 @@ type endpoints struct {
 	silences rpcclient.Silences
 	// given holds the URLs that the user gave.
 	given []string
+	// malformed is set if one of those is no URL. Every call then fails with it.
+	malformed error
 	// all holds the given URLs, followed by those of the gateways that the network lists.
 	all atomic.Pointer[[]string]
 	// listedMs is the Unix time at which the list of gateways was last set or asked for.
@@ -57,6 +59,11 @@ type endpoints struct {
 
 func newEndpoints(urls []string) *endpoints {
 	e := &endpoints{given: slices.Clone(urls)}
+	for _, address := range urls {
+		if _, err := rpcclient.ParseURL(address); err != nil {
+			e.malformed = fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+	}
 	e.all.Store(&e.given)
 	e.pool = rpcclient.NewPool(e.urls)
 	return e
@@ -214,6 +221,12 @@ func (e *endpoints) callOne(ctx context.Context, m method, accept func(json.RawM
 
 // callAll tries one node after another until each call has a result or a conclusive error, or callTimeout has passed.
 func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
+	if e.malformed != nil {
+		for _, c := range pending {
+			c.err = e.malformed
+		}
+		return
+	}
 	retrying, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	turn := e.newTurn(m)
@@ -324,11 +337,7 @@ func (m method) attempt(ctx context.Context, node string, calls []*rpcCall, tran
 	for i, c := range calls {
 		params[i] = c.params
 	}
-	// If the URL is malformed, Batch reports what is wrong with it.
-	if joined, err := url.JoinPath(node, m.path); err == nil {
-		node = joined
-	}
-	answers, err := transport.Batch(ctx, node, m.name, params)
+	answers, err := transport.Batch(ctx, rpcclient.Join(node, m.path), m.name, params)
 	for i, c := range calls {
 		switch {
 		case err != nil:
@@ -427,5 +436,5 @@ func isWrongRequest(err error) bool {
 // neverSent reports whether err is a failure to connect, after which the node cannot have received the call.
 func neverSent(err error) bool {
 	e, ok := errors.AsType[*net.OpError](err)
-	return ok && e.Op == "dial"
+	return ok && (e.Op == "dial" || e.Op == "proxyconnect")
 }

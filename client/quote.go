@@ -98,6 +98,8 @@ func (c *Client) Quote(ctx context.Context, options Options, calls ...Call) (*Qu
 	switch least := options.leastPenalty(); {
 	case least == nil || quote.Penalty.Cmp(least) >= 0:
 		return quote, nil
+	case least.Cmp(c.Network().MaxPenalty) > 0:
+		return nil, fmt.Errorf("%w: no fee buys a penalty above %s wei", ErrPenaltyTooLow, c.Network().MaxPenalty)
 	case bought.Cmp(least) < 0:
 		return nil, fmt.Errorf("%w: the fees buy a penalty of only %s wei", ErrPenaltyTooLow, bought)
 	default: // The gateway knows why so much is not on sale.

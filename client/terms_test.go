@@ -6,10 +6,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"math/big"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,7 +26,7 @@ import (
 // The SDK's tests read the same cases.
 func TestAQuoteDescribesTheRequestThatWouldBeSent(t *testing.T) {
 	var cases []struct {
-		Name                                       string
+		Name, Says                                 string
 		Tip, Wanted, MinPenalty, GasPrice, Penalty *big.Int
 		Value, GasPriceWithValue                   *big.Int
 		RefusesValue                               bool
@@ -45,7 +47,7 @@ func TestAQuoteDescribesTheRequestThatWouldBeSent(t *testing.T) {
 		}))
 		call := Call{Chain: "ferrow", Value: want.Value, Tip: want.Tip, MaxGasPrice: want.MaxGasPrice}
 		got, err := c.Quote(t.Context(), Options{Penalty: want.Wanted, MinPenalty: want.MinPenalty}, call)
-		if reason, _ := errors.AsType[Reason](err); reason != want.Refusal {
+		if reason, _ := errors.AsType[Reason](err); reason != want.Refusal || !strings.Contains(fmt.Sprint(err), want.Says) {
 			t.Errorf("%s: %v", want.Name, err)
 		} else if reason == "" && (got.Legs[0].GasPrice.Cmp(want.GasPrice) != 0 || got.Penalty.Cmp(want.Penalty) != 0) {
 			t.Errorf("%s: %+v", want.Name, got)

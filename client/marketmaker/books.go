@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"math/big"
+	"net/url"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
@@ -34,7 +34,11 @@ func (b books) add(chain string, address common.Address, amount *big.Int) {
 }
 
 func (m *maker) dial(chain string) (*ethclient.Client, error) {
-	return ethclient.Dial(strings.TrimSuffix(m.gateway, "/") + "/chain/" + chain)
+	endpoint, err := url.JoinPath(m.gateway, "chain", chain)
+	if err != nil {
+		return nil, err
+	}
+	return ethclient.Dial(endpoint)
 }
 
 // readBalances asks both chains what the maker and its pool have.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/big"
 	"math/rand/v2"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -289,7 +288,8 @@ func (s *settlementClient) payDeposit(ctx context.Context, gateways []string, no
 func sendTransfer(ctx context.Context, gateway string, d *fundedDeposit) (isNonceUsed bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	endpoint, errOfURL := url.JoinPath(gateway, "chain", d.chain)
+	_, errOfURL := rpcclient.ParseURL(gateway)
+	endpoint := rpcclient.Join(gateway, "chain/"+d.chain)
 	tx, errOfTx := ethtx.Decode(d.Tx)
 	if err := errors.Join(errOfURL, errOfTx); err != nil {
 		return false, err

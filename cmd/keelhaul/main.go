@@ -69,6 +69,7 @@ func main() {
 		kong.Description("A shared sequencer whose promises of inclusion are kept or paid for."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.ShortUsageOnError(),
+		kong.Writers(os.Stdout, withoutURLSecrets{os.Stderr}),
 	)...)
 	// Parsing opens the files that are named, which can block. So signals are caught only from here on.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

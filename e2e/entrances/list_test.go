@@ -35,9 +35,11 @@ var methodsByParams = map[string]string{
 	`"latest","0x0"`:              `eth_getTransactionByBlockNumberAndIndex eth_getUncleByBlockNumberAndIndex`,
 	hash + `,true`:                `eth_getBlockByHash`,
 	hash + `,"0x0"`:               `eth_getTransactionByBlockHashAndIndex eth_getUncleByBlockHashAndIndex`,
-	`"newHeads"`:                  `eth_subscribe`,
-	`"promises"`:                  `keelhaul_subscribe keelhaul_getEvents keelhaul_getFullPages`,
-	`"0x00"`:                      `eth_sendRawTransaction eth_sendRawTransactionSync keelhaul_move`,
+	`"quay","eth_getBlockByNumber",["latest",true]`: `keelhaul_readChain`,
+
+	`"newHeads"`: `eth_subscribe`,
+	`"promises"`: `keelhaul_subscribe keelhaul_getEvents keelhaul_getFullPages`,
+	`"0x00"`:     `eth_sendRawTransaction eth_sendRawTransactionSync keelhaul_move`,
 	`"latest"`: `eth_getBlockReceipts eth_getBlockTransactionCountByNumber eth_getHeaderByNumber
 		eth_getUncleCountByBlockNumber keelhaul_getSettlementBlock`,
 	hash: `eth_getBlockTransactionCountByHash eth_getHeaderByHash eth_getUncleCountByBlockHash eth_getRawTransactionByHash

@@ -93,6 +93,7 @@ await call('keelhaul_getSettlementBlock', recorded.settlementBlock, { list: 'sta
 await call('keelhaul_getSettlementBlock', judged.settlementBlock, { list: 'hashes', rollup: '0x0' })
 await call('keelhaul_getBalance', account.address)
 await call('keelhaul_collateral')
+await call('keelhaul_readChain', 'quay', 'eth_getTransactionCount', [account.address, 'pending'])
 await call('keelhaul_getFinalBlock', (await call('keelhaul_network')).chains[0].chainId)
 
 const honest = await keelhaul.getReceipt({ requestId: promise.requestId })

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"math"
 	"net/http"
-	"regexp"
+	"strings"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -65,7 +65,7 @@ func (g *gateway) chainOfPath(w http.ResponseWriter, r *http.Request) int {
 	return -1
 }
 
-// chainServer returns the handler of Ethereum's methods for one chain, and of Keelhaul's reads.
+// chainServer returns the handler of Ethereum's methods for one chain, and of Keelhaul's own.
 func (g *gateway) chainServer(chain int, root *jsonrpc.Server) http.Handler {
 	server := g.wallets.Server(chain)
 	server.LoadShedder = g
@@ -76,19 +76,17 @@ func (g *gateway) chainServer(chain int, root *jsonrpc.Server) http.Handler {
 	for name, method := range server.Methods {
 		server.Methods[name] = g.untilChainLeaves(chain, method)
 	}
-	copyReads(server.Methods, root.Methods)
-	copyReads(server.Ordered, root.Ordered)
+	copyOwn(server.Methods, root.Methods)
+	copyOwn(server.Ordered, root.Ordered)
 	server.Polls = maps.Clone(server.Polls)
-	copyReads(server.Polls, root.Polls)
+	copyOwn(server.Polls, root.Polls)
 	return g.stalls.closingAfterOldRequests(server)
 }
 
-// readName matches those of Keelhaul's own methods that change nothing.
-var readName = regexp.MustCompile(`^keelhaul_(get.*|network|slots|collateral|quote|(un)?subscribe)$`)
-
-func copyReads[T any](to, from map[string]T) {
+// copyOwn copies Keelhaul's own methods.
+func copyOwn[T any](to, from map[string]T) {
 	for name, method := range from {
-		if readName.MatchString(name) {
+		if strings.HasPrefix(name, "keelhaul_") {
 			to[name] = method
 		}
 	}

@@ -33,6 +33,7 @@ func (g *gateway) server() *jsonrpc.Server {
 		"keelhaul_network":     g.knowingChains(networkMethod(g.node.Net, g.presentChains, g.leaderSigner.Load, oracles, settlement)),
 		"keelhaul_subscribe":   g.withSequenced(events.subscribe),
 		"keelhaul_unsubscribe": jsonrpc.Unsubscribe,
+		"keelhaul_readChain":   g.readChainMethod(),
 		"keelhaul_getEvents":   events.getEvents,
 		"rpc.discover": func(_ context.Context, p jsonrpc.Params) (any, error) {
 			return json.RawMessage(openRPC), p.Bind()

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 )
 
@@ -38,9 +39,9 @@ type Gateway struct {
 
 // At returns the Gateway with a URL, which may end in ?key=API_KEY.
 func At(address string) (*Gateway, error) {
-	parsed, err := url.Parse(address)
-	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-		return nil, errors.New("give a gateway's URL as http://host:port or https://host:port")
+	parsed, err := rpcclient.ParseURL(address)
+	if err != nil {
+		return nil, err
 	}
 	return &Gateway{parsed, http.DefaultClient}, nil
 }
@@ -150,11 +151,14 @@ func (g *Gateway) OracleNetwork(ctx context.Context, dir, listen string) (*confi
 	}
 	source := config.Node{
 		Name: config.AnyGateway, Role: config.Settlement,
-		HTTP: g.url.Host + strings.TrimRight(g.url.Path, "/"), HTTPS: g.url.Scheme == "https",
+		HTTP: g.url.Host + strings.TrimRight(g.url.EscapedPath(), "/"), HTTPS: g.url.Scheme == "https",
+	}
+	if g.url.User != nil {
+		source.HTTP = g.url.User.String() + "@" + source.HTTP
 	}
 	nodes := []config.Node{source, {Name: OracleName, Role: config.Oracle, HTTP: listen}}
 	return &config.Network{
-		Dir: dir, Genesis: rules, GatewayKey: g.url.Query().Get("key"),
+		Dir: dir, Genesis: rules, GatewayQuery: g.url.Query(),
 		Topology: config.Topology{Tuning: config.DefaultTuning(), Nodes: nodes},
 	}, nil
 }

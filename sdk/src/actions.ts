@@ -5,6 +5,7 @@ import type { Filter, Judged, Recorded, Verdict } from './events.js'
 import { Fees } from './fees.js'
 import { Gateways } from './gateways.js'
 import { type AccountStatement, accountStatement, type TransactionStatus, transactionStatus } from './history.js'
+import { type Access, parseUrl } from './link.js'
 import type { Network, Slot } from './network.js'
 import { Turns } from './pacing.js'
 import { Payer, type Payout, type PayoutOptions, type Payouts } from './payout.js'
@@ -33,11 +34,13 @@ const historyTurns = 8
 /** How many accounts' pipelines a client keeps, unless more have had open requests at once. */
 const maxPipelines = 1024
 
-export type KeelhaulConfig = {
+/** The fields of `Access` apply to `gateways`, or to the gateway of the client's transport, and to no other node. */
+export type KeelhaulConfig = Access & {
   /**
-   * The gateways to call. A URL has the form `http://host:port`, and may end in `?key=API_KEY`.
+   * The gateways to call. A URL has the form `http://host:port`, may have a user, a password and a path for a reverse
+   * proxy, and may end in `?key=API_KEY`.
    *
-   * @default the gateway of the client's transport, with the headers in its `fetchOptions`
+   * @default the gateway of the client's transport, with its `fetchOptions`, and with its hooks if the gateway needs them
    */
   gateways?: readonly string[]
   /**
@@ -145,11 +148,12 @@ export type KeelhaulActions = {
  * const client = createWalletClient({ account, transport: http(`${gateway}/chain/ferrow`) }).extend(keelhaulActions())
  */
 export function keelhaulActions(config: KeelhaulConfig = {}) {
-  refuseUnknown(config, ['gateways', 'settlement'])
+  refuseUnknown(config, ['gateways', 'settlement', 'fetchOptions', 'fetchFn', 'webSocketFn'])
   return (client: Pick<Client, 'account' | 'transport'>): { keelhaul: KeelhaulActions } => {
+    const { transport } = client
     const pool = config.gateways
-      ? new EndpointPool(config.gateways)
-      : new EndpointPool([gatewayOf(client.transport.url)], new Headers(client.transport.fetchOptions?.headers))
+      ? new EndpointPool(config.gateways, config)
+      : new EndpointPool([gatewayOf(transport.url)], { fetchOptions: transport.fetchOptions, ...config }, transport)
     const recordPool = config.settlement ? new EndpointPool(config.settlement) : pool
     const record = new SettlementRecord(recordPool)
     const turns = new Turns(maxBatches)
@@ -251,5 +255,7 @@ function failureOf(error: unknown, parameters: unknown): unknown {
 function gatewayOf(transportUrl: unknown): string {
   if (typeof transportUrl !== 'string')
     throw new TypeError("the client's transport is not HTTP, so give keelhaulActions the gateways")
-  return transportUrl.replace(/\/chain\/[^/?]+\/?/, '/')
+  const url = parseUrl(transportUrl)
+  url.pathname = url.pathname.replace(/\/chain\/[^/]+\/?$/, '/')
+  return url.href
 }

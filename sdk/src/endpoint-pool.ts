@@ -1,9 +1,10 @@
-import { type Hex, sha256, stringToBytes } from 'viem'
+import { type Client, type Hex, sha256, stringToBytes } from 'viem'
 import { InvalidReceiptError, isBusy, isForGood, isReason, isWrongRequest, KeelhaulError, NetworkReplacedError, type Reason } from './errors.js'
 import { Return, Silences } from './failover.js'
+import { type Access, Link } from './link.js'
 import { Overflow } from './overflow.js'
 import { pacer, sleep, Turns } from './pacing.js'
-import { attemptTimeoutMs, post, type Urgency } from './post.js'
+import { attemptTimeoutMs, post, StatusError, type Urgency } from './post.js'
 import { toJson } from './receipt.js'
 
 /** How long a call is retried in all. An attempt whose answer is still arriving is not cut off. */
@@ -60,7 +61,7 @@ export class RpcCall<T> {
   /** A node has said that it no longer knows the answer. */
   wasPruned = false
   /** The nodes that would only answer the same again: `pruned`, an invalid receipt, or turning the message away. */
-  readonly ruledOut = new Set<string>()
+  readonly ruledOut = new Set<Link>()
   /** Reports whether a refusal rules out the copies that nodes may still hold. */
   isRuledOutBy: (error: Error) => boolean = isForGood
   readonly params: string
@@ -100,21 +101,20 @@ export class EndpointPool {
   private readonly overflow = new Overflow()
   private readonly waitChecks = new Turns(2)
 
-  /** The given URLs, followed by those of the gateways that the network lists. */
-  private urls: readonly string[]
+  /** The given nodes, followed by the gateways that the network lists. */
+  links: readonly Link[]
+  private readonly given: readonly Link[]
   /** The time of `performance.now()` at which the list of gateways was last set or asked for. */
   private listedMs = -Infinity
-  /** The Bearer token of `headers`, once it is known to be an API key. */
-  private bearerKey: string | undefined
 
-  /** `headers` go with every call to the given URLs. */
+  /** `access` is for the given URLs. `transport` is viem's, if the URL comes from it. */
   constructor(
-    private readonly given: readonly string[],
-    private readonly headers = new Headers(),
+    urls: readonly string[],
+    private readonly access: Access = {},
+    transport?: Client['transport'],
   ) {
-    if (given.length === 0) throw new TypeError('name at least one node')
-    if (!given.every((url) => URL.canParse(url))) throw new TypeError('a URL has the form http://host:port')
-    this.urls = given
+    if (urls.length === 0) throw new TypeError('name at least one node')
+    this.links = this.given = urls.map((url) => new Link(url, access, transport))
   }
 
   /**
@@ -124,9 +124,10 @@ export class EndpointPool {
    * gateway has got some key would not do, because a proxy may have exchanged the token for a key of its own.
    */
   setListed({ gateways, apiKeyId }: Listing) {
-    const token = this.headers.get('Authorization')?.match(/^Bearer (.+)/)?.[1]
-    if (token && (apiKeyForm.test(token) || apiKeyId === keyIdOf(token))) this.bearerKey = token
-    const given = this.given.map((url) => new URL(url))
+    const token = new Headers(this.access.fetchOptions?.headers).get('Authorization')?.match(/^Bearer (.+)/)?.[1]
+    const isKey = token && (apiKeyForm.test(token) || apiKeyId === keyIdOf(token))
+    const bearerKey = isKey ? token : this.given[0]?.bearerKey
+    const given = this.given.map(({ id }) => new URL(id))
     const first = given[0] as URL
     const key = first.searchParams.get('key')
     const query = key ? `?${new URLSearchParams({ key })}` : ''
@@ -135,7 +136,9 @@ export class EndpointPool {
       .map((url) => new URL(query, url))
       .filter((url) => url.protocol === 'https:' || url.protocol === first.protocol)
       .filter((url) => !given.some((known) => known.host === url.host))
-    this.urls = [...this.given, ...others.map(String)]
+      .map(({ href }) => this.links.find(({ id }) => id === href) ?? new Link(href))
+    this.links = [...this.given, ...others]
+    for (const link of this.links) link.bearerKey = bearerKey
     this.listedMs = performance.now()
   }
 
@@ -147,32 +150,19 @@ export class EndpointPool {
   async keepListed() {
     if (performance.now() - this.listedMs < listTtlMs) return
     this.listedMs = performance.now()
-    for (const url of this.urls) {
+    for (const link of this.links) {
       const call = new RpcCall([], (network: Listing) => this.setListed(network))
-      await send(url, this.headersFor(url), { name: 'keelhaul_network' }, [call], false)
+      await send(link, { name: 'keelhaul_network' }, [call], false)
       if (!call.outcome.error) return
     }
   }
 
-  /** Returns the nodes' URLs for WebSockets. A browser cannot send headers on those, so an API key is in the query. */
-  socketUrls(): string[] {
-    return this.urls.map((url) => this.socketUrl(url))
-  }
-
-  private socketUrl(text: string): string {
-    const url = new URL(text.replace(/^http/, 'ws'))
-    if (this.bearerKey && !url.searchParams.has('key')) url.searchParams.set('key', this.bearerKey)
-    return String(url)
-  }
-
-  private urgency<T>(node: string, { turns }: Method, calls: RpcCall<T>[]): Urgency {
-    let needsHeaders = false // A WebSocket could not have them.
-    this.headers.forEach((_, name) => (needsHeaders ||= name !== 'authorization' || !this.bearerKey))
+  private urgency<T>(link: Link, { turns, path }: Method, calls: RpcCall<T>[]): Urgency {
     return {
-      watch: (onSilence) => this.silences.watch(node, this.urls, onSilence),
-      waits: (signal) => this.waitChecks.take(async () => !signal.aborted && this.waitsAt(node, calls, signal)),
-      route: (url, body, signal, overHttp) =>
-        needsHeaders ? overHttp() : this.overflow.send({ url: this.socketUrl(url.href), body, signal, turns }, overHttp),
+      watch: (onSilence) => this.silences.watch(link, this.links, onSilence),
+      waits: (signal) => this.waitChecks.take(async () => !signal.aborted && this.waitsAt(link, calls, signal)),
+      route: (body, signal, overHttp) =>
+        link.allowsSockets ? this.overflow.send({ target: { link, path }, body, signal, turns }, overHttp) : overHttp(),
     }
   }
 
@@ -180,20 +170,12 @@ export class EndpointPool {
    * Reports whether one of the calls waits in the book. Its receipt is then unavailable at once, whereas a gateway that
    * reaches no leader takes longer than the attempt has left.
    */
-  private async waitsAt<T>(node: string, calls: RpcCall<T>[], signal: AbortSignal): Promise<boolean> {
+  private async waitsAt<T>(link: Link, calls: RpcCall<T>[], signal: AbortSignal): Promise<boolean> {
     const ids = calls.flatMap((call) => call.requestId?.() ?? [])
     if (ids.length === 0) return false
     const body = JSON.stringify(ids.map((hash, id) => ({ jsonrpc: '2.0', id, method: 'keelhaul_getReceipt', params: [hash] })))
-    const response = await fetch(node, { method: 'POST', headers: this.headersFor(node), body, signal })
+    const response = await link.fetch(undefined, { body, signal })
     return ((await response.json()) as Answer[]).some(({ error }) => error?.data?.reason === 'unavailable')
-  }
-
-  /** Of the headers, a listed gateway gets only an API key. */
-  private headersFor(url: string): Headers {
-    const headers = new Headers(this.given.includes(url) ? this.headers : {})
-    if (this.bearerKey) headers.set('Authorization', `Bearer ${this.bearerKey}`)
-    headers.set('Content-Type', 'application/json')
-    return headers
   }
 
   async call<T>(method: Method, accept: Accept<T>, ...params: unknown[]): Promise<T> {
@@ -212,20 +194,20 @@ export class EndpointPool {
     let pending = calls
     for (let attempt = 0; pending.length > 0 && Date.now() < end; attempt++) {
       if (attempt > 0 && !pending.some(mayDoBetterElsewhere)) await pause(refusedBackoffMs)
-      const node = (first + attempt) % this.urls.length
-      const url = this.urls[node] as string
-      const urgency = method.urgent ? this.urgency(url, method, pending) : undefined
-      await send(url, this.headersFor(url), method, pending, attempt > 0, urgency)
+      const node = (first + attempt) % this.links.length
+      const link = this.links[node] as Link
+      const urgency = method.urgent ? this.urgency(link, method, pending) : undefined
+      await send(link, method, pending, attempt > 0, urgency)
       const nodeWorks = pending.some(isAnswered)
       pending = this.dropHopeless(method, toSendAgain(method, pending))
       if (pending.length === 0) {
         if (attempt > 0) this.preferred = node
         break
       }
-      if (!nodeWorks && this.preferred % this.urls.length === node) this.preferred = (node + 1) % this.urls.length
+      if (!nodeWorks && this.preferred % this.links.length === node) this.preferred = (node + 1) % this.links.length
       if (method.signal?.aborted) break
       if (method.retryPauseMs) await sleep(method.retryPauseMs)
-      if ((attempt + 1) % this.urls.length !== 0) continue
+      if ((attempt + 1) % this.links.length !== 0) continue
       if (method.brief) break
       await sleep(roundBackoffMs)
     }
@@ -234,10 +216,10 @@ export class EndpointPool {
 
   /** Prefers the first node again once it has heard from the leader that a chain gets promises. It never fails. */
   private async returnIfDue() {
-    if (this.preferred % this.urls.length === 0 || !this.toFirst.isDue()) return
-    const url = this.urls[0] as string
+    if (this.preferred % this.links.length === 0 || !this.toFirst.isDue()) return
+    const link = this.links[0] as Link
     const call = new RpcCall([], (slots: { accepting: boolean }[]) => slots.some((slot) => slot.accepting))
-    await send(url, this.headersFor(url), { name: 'keelhaul_slots' }, [call], false)
+    await send(link, { name: 'keelhaul_slots' }, [call], false)
     if (call.outcome.error || !call.outcome.result) return
     this.preferred = 0
     this.toFirst.done()
@@ -248,7 +230,7 @@ export class EndpointPool {
     const rest: RpcCall<T>[] = []
     for (const call of calls) {
       const keepsError = (isReason(call.outcome.error, 'pruned') || call.isTurnedAway) && !call.mayHaveRun
-      if (this.urls.some((url) => !call.ruledOut.has(url))) rest.push(call)
+      if (this.links.some((link) => !call.ruledOut.has(link))) rest.push(call)
       else if (!keepsError) giveUp(method, call)
     }
     return rest
@@ -315,16 +297,7 @@ function toSendAgain<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
 }
 
 /** Sends the calls to one node as one JSON-RPC batch, and sets the outcome of each call. */
-async function send<T>(
-  node: string,
-  headers: Headers,
-  method: Method,
-  calls: RpcCall<T>[],
-  isRetry: boolean,
-  urgency?: Urgency,
-) {
-  const url = new URL(node)
-  if (method.path) url.pathname = `${url.pathname.replace(/\/$/, '')}/${method.path}`
+async function send<T>(link: Link, method: Method, calls: RpcCall<T>[], isRetry: boolean, urgency?: Urgency) {
   const body = calls.map(
     ({ params }, id) => `{"jsonrpc":"2.0","id":${id},"method":"${method.name}","params":${params}}`,
   )
@@ -332,12 +305,13 @@ async function send<T>(
   let isWholeRefusal: boolean
   for (const call of calls) call.isTurnedAway = false
   try {
-    const answered = JSON.parse(await post(url, headers, `[${body}]`, isRetry, urgency))
+    const answered = JSON.parse(await post(link, method.path, `[${body}]`, isRetry, urgency))
     // A node that refuses a whole batch sends a single error object.
     isWholeRefusal = !Array.isArray(answered)
     answers = isWholeRefusal ? calls.map((_, id) => ({ id, error: answered.error })) : answered
   } catch (cause) {
-    for (const call of calls) call.outcome = { error: new Error(`${url.origin} does not answer`, { cause }) }
+    const fact = cause instanceof StatusError ? `${cause.message} with no JSON-RPC result; check the URL` : 'does not answer'
+    for (const call of calls) call.outcome = { error: new Error(`${link.origin} ${fact}`, { cause }) }
     return
   }
   const answeredMs = Date.now()
@@ -351,7 +325,7 @@ async function send<T>(
       call.isTurnedAway = isWholeRefusal && isWrongRequest(error)
       if (call.isTurnedAway) Object.assign(error as KeelhaulError, { turnedAway: true })
       const wouldRepeat = call.isTurnedAway || error instanceof InvalidReceiptError || isReason(error, 'pruned')
-      if (wouldRepeat) call.ruledOut.add(node)
+      if (wouldRepeat) call.ruledOut.add(link)
     }
     await pace()
   }

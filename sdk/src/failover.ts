@@ -1,3 +1,4 @@
+import { answersProbe, type Link } from './link.js'
 import { sleep } from './pacing.js'
 
 /** How long a call that is usually quick may go unanswered before its node is probed. */
@@ -15,25 +16,15 @@ const returnPauseMs = 2_000
 /** The bound on that time, which doubles whenever the client has to leave again within this bound. */
 const maxReturnPauseMs = 300_000
 
-/** Sends a node an empty request, and reports whether any answer came. */
-export function answersProbe(url: string | URL, signal: AbortSignal): Promise<boolean> {
-  return fetch(url, { signal })
-    .then((response) => response.text())
-    .then(
-      () => true,
-      () => false,
-    )
-}
-
 /**
  * Tells a silent node from a slow call. A node is silent if it does not answer an empty request although another node
  * does. So neither a slow link of the client's own, nor an outage behind the nodes, makes one silent.
  */
 export class Silences {
-  private readonly checks = new Map<string, Promise<boolean>>()
+  private readonly checks = new Map<Link, Promise<boolean>>()
 
   /** Checks a node every `suspectAfterMs` until the result is called, and calls `onSilence` if it is silent. */
-  watch(node: string, nodes: readonly string[], onSilence: () => void): () => void {
+  watch(node: Link, nodes: readonly Link[], onSilence: () => void): () => void {
     let isStopped = false
     const check = async () => {
       if (await this.isSilent(node, nodes)) onSilence()
@@ -47,7 +38,7 @@ export class Silences {
   }
 
   /** Callers share a check, and its result stands for `headStartMs`. */
-  private isSilent(node: string, nodes: readonly string[]): Promise<boolean> {
+  private isSilent(node: Link, nodes: readonly Link[]): Promise<boolean> {
     let check = this.checks.get(node)
     if (!check) {
       check = checkSilence(node, nodes)
@@ -58,7 +49,7 @@ export class Silences {
   }
 }
 
-async function checkSilence(node: string, nodes: readonly string[]): Promise<boolean> {
+async function checkSilence(node: Link, nodes: readonly Link[]): Promise<boolean> {
   const at = nodes.indexOf(node)
   const others = [...nodes.slice(at + 1), ...nodes.slice(0, Math.max(at, 0))].slice(0, maxAlternatives)
   if (others.length === 0) return false
@@ -66,7 +57,7 @@ async function checkSilence(node: string, nodes: readonly string[]): Promise<boo
   const { signal } = suspicion
   const limit = setTimeout(() => suspicion.abort(), maxCheckMs)
   const cleared = answersProbe(node, signal).then(() => false)
-  const isOutdoneBy = async (other: string) => {
+  const isOutdoneBy = async (other: Link) => {
     await sleep(headStartMs)
     const began = performance.now()
     if (!(await answersProbe(other, signal))) return cleared

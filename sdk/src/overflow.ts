@@ -1,3 +1,4 @@
+import type { Link } from './link.js'
 import { type Turns, unlessAborted } from './pacing.js'
 
 /** How long a batch of requests keeps its turn while others wait for one. */
@@ -11,8 +12,11 @@ const redialAfterMs = 5_000
 /** On a WebSocket, the IDs of batch n begin at n times this. No shared batch has as many calls. */
 const idsPerBatch = 1_000
 
+/** A node, and the path below its URL. */
+type Target = { link: Link; path: string | undefined }
+
 /** One attempt at an urgent batch. If it may wait in the book, then its caller has one of `turns`. */
-type Attempt = { url: string; body: string; signal: AbortSignal; turns?: Turns }
+type Attempt = { target: Target; body: string; signal: AbortSignal; turns?: Turns }
 
 /**
  * A request may wait in the sequencers' book for seconds, and over HTTP it keeps a connection meanwhile. If others wait
@@ -24,10 +28,10 @@ export class Overflow {
   /** The number of HTTP attempts that lend their turn. */
   private waiting = 0
 
-  /** Returns the answer to an attempt, which goes to a WebSocket at `url` if need be. */
-  async send({ url, body, signal, turns }: Attempt, overHttp: () => Promise<string>): Promise<string> {
+  /** Returns the answer to an attempt, which goes to a WebSocket at `target` if need be. */
+  async send({ target, body, signal, turns }: Attempt, overHttp: () => Promise<string>): Promise<string> {
     if (body.length > maxSharedBytes) return overHttp()
-    const shared = await this.current?.use(url, async (opening) => {
+    const shared = await this.current?.use(target, async (opening) => {
       const socket = await unlessAborted(opening, signal)
       if (!socket?.isOpen) return undefined
       const answer = unlessAborted(socket.send(body), signal)
@@ -35,16 +39,16 @@ export class Overflow {
     })
     if (shared !== undefined) return shared
     const answer = overHttp()
-    return turns && (await isWantedBefore(turns, answer)) ? this.lendTurn(url, turns, answer) : answer
+    return turns && (await isWantedBefore(turns, answer)) ? this.lendTurn(target, turns, answer) : answer
   }
 
-  private lendTurn(url: string, turns: Turns, answer: Promise<string>): Promise<string> {
+  private lendTurn(target: Target, turns: Turns, answer: Promise<string>): Promise<string> {
     this.current ??= new SocketSet()
     this.waiting++
     const ended = settled(answer).then(() => {
       if (--this.waiting === 0) this.current = undefined
     })
-    return this.current.use(url, async (opening) => {
+    return this.current.use(target, async (opening) => {
       const socket = await Promise.race([opening, ended])
       return socket?.isOpen ? turns.standAside(() => answer) : answer
     })
@@ -71,18 +75,19 @@ class SocketSet {
   private readonly sockets = new Map<string, { opening: Promise<SharedSocket | undefined>; sinceMs: number }>()
   private users = 0
 
-  async use<T>(url: string, work: (opening: Promise<SharedSocket | undefined>) => Promise<T>): Promise<T> {
+  async use<T>(target: Target, work: (opening: Promise<SharedSocket | undefined>) => Promise<T>): Promise<T> {
     this.users++
     try {
-      return await work(this.open(url))
+      return await work(this.open(target))
     } finally {
       if (--this.users === 0) for (const { opening } of this.sockets.values()) void opening.then((socket) => socket?.close())
     }
   }
 
-  private async open(url: string): Promise<SharedSocket | undefined> {
+  private async open(target: Target): Promise<SharedSocket | undefined> {
+    const url = `${target.link.id} ${target.path}`
     // Some proxies allow no WebSocket.
-    const dial = this.sockets.get(url) ?? { opening: openSocket(url).catch(() => undefined), sinceMs: performance.now() }
+    const dial = this.sockets.get(url) ?? { opening: openSocket(target).catch(() => undefined), sinceMs: performance.now() }
     this.sockets.set(url, dial)
     const socket = await dial.opening
     const isDue = !socket?.isOpen && performance.now() - dial.sinceMs >= redialAfterMs
@@ -91,17 +96,8 @@ class SocketSet {
   }
 }
 
-/** Node's own WebSocket cannot be ended without the gateway's answer, and keeps the program alive until then. That of ws can. */
-async function loadWebSocket(): Promise<typeof WebSocket> {
-  const isNode = typeof process === 'object' && process.release?.name === 'node'
-  // @ts-expect-error ws has no types of its own.
-  const ofNode: typeof WebSocket | undefined = isNode ? (await import('ws')).WebSocket : undefined
-  return ofNode ?? (await import('isows')).WebSocket // A bundle's copy throws where there is no WebSocket, even if unused.
-}
-
-async function openSocket(url: string): Promise<SharedSocket> {
-  const WebSocket = await loadWebSocket()
-  const socket = new WebSocket(url)
+async function openSocket({ link, path }: Target): Promise<SharedSocket> {
+  const socket = await link.openSocket(path)
   const shared = new SharedSocket(socket)
   const timeout = setTimeout(() => shared.close(), openTimeoutMs)
   const opened = new Promise((resolve) => socket.addEventListener('open', resolve))

@@ -1,4 +1,4 @@
-import { answersProbe } from './failover.js'
+import { answersProbe, type Link } from './link.js'
 import { sleep } from './pacing.js'
 
 /** How long one node may be silent before the call goes to the next node. */
@@ -23,6 +23,9 @@ const waitCheckMs = attemptTimeoutMs - 600
 /** So many questions outlast the longest wait. */
 const maxWaitChecks = 7
 
+/** Reports an answer that is not a node's, but a proxy's. */
+export class StatusError extends Error {}
+
 /** What an urgent call has beyond any other. */
 export type Urgency = {
   /** Watches the node for silence, until its result is called. */
@@ -30,7 +33,7 @@ export type Urgency = {
   /** Reports whether the node is silent only because a request waits in the book. */
   waits(signal: AbortSignal): Promise<boolean>
   /** Gets the answer, with `overHttp` or on a shared WebSocket. */
-  route(url: URL, body: string, signal: AbortSignal, overHttp: () => Promise<string>): Promise<string>
+  route(body: string, signal: AbortSignal, overHttp: () => Promise<string>): Promise<string>
 }
 
 /**
@@ -39,13 +42,13 @@ export type Urgency = {
  * it lasts only while the node answers probes. The retry of a large call is not watched, because on a slow link a probe
  * would wait behind the upload.
  */
-export async function post(url: URL, headers: Headers, body: string, isRetry: boolean, urgency?: Urgency): Promise<string> {
+export async function post(link: Link, path: string | undefined, body: string, isRetry: boolean, urgency?: Urgency) {
   const attempt = new AbortController()
   const leave = () => attempt.abort(new Error('the node is silent'))
   const abortIn = (ms: number) => setTimeout(leave, ms)
   const allowanceMs = isRetry ? body.length / slowUploadBytesPerMs : 0
   const upload = new AbortController()
-  if (allowanceMs > probeTimeoutMs) void probe(url, upload.signal, abortIn)
+  if (allowanceMs > probeTimeoutMs) void probe(link, upload.signal, abortIn)
   let silence = abortIn(attemptTimeoutMs + allowanceMs)
   const stopWatching = allowanceMs > 1_000 ? undefined : urgency?.watch(leave)
   const noteProgress = () => {
@@ -59,7 +62,7 @@ export async function post(url: URL, headers: Headers, body: string, isRetry: bo
     if (waits && !upload.signal.aborted) noteProgress()
   }, waitCheckMs)
   const overHttp = async () => {
-    const response = await fetch(url, { method: 'POST', headers, body, signal: attempt.signal })
+    const response = await link.fetch(path, { body, signal: attempt.signal })
     if (!response.body) return await response.text()
     const reader = response.body.getReader()
     const decoder = new TextDecoder()
@@ -72,10 +75,11 @@ export async function post(url: URL, headers: Headers, body: string, isRetry: bo
       upload.abort()
       noteProgress()
     }
+    if (!response.ok && !text.includes('"jsonrpc"')) throw new StatusError(`answered ${response.status} ${response.statusText}`)
     return text
   }
   try {
-    return await (urgency?.route(url, body, attempt.signal, overHttp) ?? overHttp())
+    return await (urgency?.route(body, attempt.signal, overHttp) ?? overHttp())
   } finally {
     stopWatching?.()
     clearInterval(waitChecks)
@@ -87,10 +91,10 @@ export async function post(url: URL, headers: Headers, body: string, isRetry: bo
 }
 
 /** Sends a node empty requests until `signal` aborts. A timer from `startTimer` runs while each is unanswered. */
-async function probe(url: URL, signal: AbortSignal, startTimer: (ms: number) => ReturnType<typeof setTimeout>) {
+async function probe(link: Link, signal: AbortSignal, startTimer: (ms: number) => ReturnType<typeof setTimeout>) {
   for (let timeoutMs = probeTimeoutMs; !signal.aborted; timeoutMs = queuedProbeTimeoutMs) {
     const silence = startTimer(timeoutMs)
-    await answersProbe(url, signal) // The upload notices a failure by itself.
+    await answersProbe(link, signal) // The upload notices a failure by itself.
     clearTimeout(silence)
     await sleep(attemptTimeoutMs)
   }

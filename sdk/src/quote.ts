@@ -56,6 +56,8 @@ export function prepareQuote(pool: EndpointPool, gateways: Gateways, given: Send
     const fees = drafts.reduce((sum, draft) => sum + penaltyPerWei(network, draft, isBound) * draft.price, 0n)
     const bought = min(min(fees, network.maxPenalty), options.penalty ?? fees)
     const least = options.minPenalty ?? options.penalty ?? 0n
+    if (least > network.maxPenalty)
+      throw new KeelhaulError('penalty_too_low', `penalty_too_low: no fee buys a penalty above ${network.maxPenalty} wei`)
     if (bought < least) throw new KeelhaulError('penalty_too_low', `penalty_too_low: the fees buy a penalty of only ${bought} wei`)
     if (quote.maxPenalty >= least) return { ...quote, penalty: min(bought, quote.maxPenalty) }
     await ask(least) // The gateway knows why so much is not on sale.

@@ -132,5 +132,9 @@ export function serializeReceipt(receipt: Receipt): Wire<Receipt> {
 
 /** Encodes a value as JSON, with hex quantities for its numbers. */
 export function toJson(value: unknown): string {
-  return JSON.stringify(value, (_, v) => (typeof v === 'bigint' || typeof v === 'number' ? toHex(v) : v))
+  // The replacer's own argument has been through `toJSON`, which many programs define for BigInt.
+  return JSON.stringify(value, function (this: Record<string, unknown>, key, converted) {
+    const original = this[key]
+    return typeof original === 'bigint' || typeof original === 'number' ? toHex(original) : converted
+  })
 }

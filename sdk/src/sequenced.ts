@@ -2,6 +2,7 @@ import { numberToHex } from 'viem'
 import { callTimeoutMs, type EndpointPool } from './endpoint-pool.js'
 import { isReason, isWrongRequest, KeelhaulError, NetworkReplacedError } from './errors.js'
 import type { Gateways } from './gateways.js'
+import type { Link } from './link.js'
 import { pacer, sleep, unlessAborted } from './pacing.js'
 import { parseQuantity, parseReceipt, type Receipt } from './receipt.js'
 import type { SettlementRecord } from './record.js'
@@ -65,7 +66,7 @@ export async function* sequenced(
   for (let attempt = 0; ; attempt++) {
     signal?.throwIfAborted()
     void pool.keepListed()
-    const urls = pool.socketUrls()
+    const { links } = pool
     const triedMs = performance.now()
     let ageMs: bigint | undefined
     try {
@@ -82,7 +83,7 @@ export async function* sequenced(
       }
       const options = { chainId: hexOf(chainId), from: hexOf(next), ageMs: hexOf(ageMs), progress: true }
       const onOpen = () => (sockets.haveOpened = true)
-      for await (const result of notifications(urls[attempt % urls.length] as string, options, signal, onOpen)) {
+      for await (const result of notifications(links[attempt % links.length] as Link, options, signal, onOpen)) {
         if (next === undefined && performance.now() > timelyUntilMs) {
           needsRecord = ageMs !== undefined
           break
@@ -108,13 +109,13 @@ export async function* sequenced(
       else if (count === 'untried' && isReason(error, 'pruned')) count = 'pruned'
       else if (endsStream(error)) throw error
     }
-    if (signal?.aborted || (attempt + 1) % urls.length !== 0) continue
+    if (signal?.aborted || (attempt + 1) % links.length !== 0) continue
     // A WebSocket does not tell why its handshake was refused, but a call over HTTP does.
     const askedMs = performance.now()
     const isUp = (await answers(gateways.network(() => false), signal)) && performance.now() - askedMs < silenceMs
     if (!isUp) sockets.failingSinceMs = performance.now()
     if (!sockets.haveOpened && performance.now() - sockets.failingSinceMs > callTimeoutMs)
-      throw new KeelhaulError('unavailable', 'unavailable: the gateways answer, but open no WebSocket; check any proxy')
+      throw new KeelhaulError('unavailable', 'unavailable: the gateways answer, but open no WebSocket; check any proxy, or give webSocketFn')
     await sleep(roundBackoffMs)
   }
 }
@@ -139,9 +140,8 @@ async function answers(call: Promise<unknown>, signal: AbortSignal | undefined):
 const hexOf = (n: bigint | undefined) => (n === undefined ? undefined : numberToHex(n))
 
 /** Yields the results of one subscription until its socket ends, and throws the gateway's refusal if there is one. */
-async function* notifications(url: string, options: object, signal: AbortSignal | undefined, onOpen: () => void) {
-  const { WebSocket } = await import('isows') // A bundle's copy throws where there is no WebSocket, even if unused.
-  const socket = new WebSocket(url)
+async function* notifications(link: Link, options: object, signal: AbortSignal | undefined, onOpen: () => void) {
+  const socket = await link.openSocket()
   const unread: string[] = []
   const state = { isOpen: true, wake: () => {} }
   const close = () => {

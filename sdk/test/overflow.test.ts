@@ -3,6 +3,7 @@ import { createHash } from 'node:crypto'
 import type { IncomingMessage } from 'node:http'
 import type { Socket } from 'node:net'
 import { type TestContext, test } from 'node:test'
+import { Link } from '../src/link.js'
 import { Overflow } from '../src/overflow.js'
 import { sleep, Turns } from '../src/pacing.js'
 import { serve } from './support.js'
@@ -21,7 +22,7 @@ async function serveSockets(t: TestContext, upgrade: (request: IncomingMessage, 
     upgrade(request as IncomingMessage, socket as Socket, sockets.push((socket as Socket).on('error', () => {})))
   })
   t.after(() => sockets.forEach((socket) => socket.destroy()))
-  return { url: url.replace('http', 'ws'), sockets }
+  return { url, sockets }
 }
 
 /** Sends attempts that stay unanswered, until one has lent its turn. Then it ends them, and reports whether one did. */
@@ -32,7 +33,7 @@ async function lendsATurn(url: string): Promise<boolean> {
   const attempts: Promise<unknown>[] = []
   for (const end = Date.now() + 20_000; !state.hasLent && Date.now() < end; await sleep(200)) {
     const turns = new Turns(1)
-    const attempt = { url, body: '[]', signal: ending.signal, turns }
+    const attempt = { target: { link: new Link(url), path: undefined }, body: '[]', signal: ending.signal, turns }
     attempts.push(turns.take(() => overflow.send(attempt, () => answered)))
     attempts.push(turns.take(async () => (state.hasLent = true)))
   }

@@ -20,7 +20,16 @@ test('a quote describes the request that would be sent', async (t) => {
     const quote = keelhaul.quote({ calls: [{ chain: '1', to: zeroAddress, value, tip, maxGasPrice }], minPenalty, penalty: wanted })
     const got = await quote.then((q) => [q.legs[0]?.gasPrice, q.penalty]).catch((error: KeelhaulError) => error.reason)
     assert.deepEqual(got, want.refusal ?? [want.gasPrice, want.penalty], want.name)
+    if (want.says) await assert.rejects(quote, new RegExp(want.says))
   }
+})
+
+test('a program may define toJSON for BigInt', async (t) => {
+  const described = JSON.parse(toJson(network))
+  const keelhaul = await clientOf(t, { keelhaul_network: () => described, keelhaul_promise: () => good })
+  Object.assign(BigInt.prototype, { toJSON: () => '1' })
+  t.after(() => Reflect.deleteProperty(BigInt.prototype, 'toJSON'))
+  assert.deepEqual(toJson(await keelhaul.promise({ txs })), JSON.stringify(good))
 })
 
 test('the repeat of a request with a small penalty is told of its promise', async (t) => {

@@ -59,6 +59,10 @@ func Mount(mux *http.ServeMux, network *config.Network, testNetwork TestNetwork)
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
 		files.ServeHTTP(w, r)
 	})
+	mux.HandleFunc("GET "+Path, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Location", "."+Path+"/") // net/http's own redirect would lose a proxy's prefix.
+		w.WriteHeader(http.StatusTemporaryRedirect)
+	})
 	mux.HandleFunc("GET "+Path+"/overview", d.serveOverview)
 	mux.Handle("POST "+Path+"/rpc", jsonrpc.Handler(jsonrpc.Methods{"requestId": requestID, "inspect": inspect}))
 	if network.Genesis.Testing {

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"maps"
 	"net/url"
 	"slices"
 	"sync/atomic"
@@ -20,8 +21,8 @@ func (n *Network) Addressee(name string) string { return name + "." + n.Genesis.
 // AddresseeQuery returns the part of a URL's query that names the node.
 func (n *Network) AddresseeQuery(name string) string {
 	query := url.Values{AddresseeParameter: {n.Addressee(name)}}
-	if name == AnyGateway && n.GatewayKey != "" {
-		query.Set("key", n.GatewayKey)
+	if name == AnyGateway {
+		maps.Copy(query, n.GatewayQuery)
 	}
 	return query.Encode()
 }

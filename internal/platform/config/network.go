@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -27,8 +28,8 @@ type Network struct {
 	// Genesis has the chains with which the network began. Current has the present ones.
 	Genesis *genesis.Genesis
 	Topology
-	// GatewayKey is the API key with which an outsider calls AnyGateway, if it has one.
-	GatewayKey string
+	// GatewayQuery is the query, such as an API key, with which an outsider calls AnyGateway.
+	GatewayQuery url.Values
 
 	// reloader is nil unless the Network came from Load.
 	reloader *reloader

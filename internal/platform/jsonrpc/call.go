@@ -90,7 +90,7 @@ func sendAsNode(request *http.Request) (text []byte, status string, err error) {
 		return nil, "", errRelayOverClientLimit
 	}
 	if err != nil {
-		return nil, "", fmt.Errorf("read the answer of %s: %w", request.URL, err)
+		return nil, "", fmt.Errorf("read the answer of %s: %w", rpcclient.Origin(request.URL.String()), err)
 	}
 	return text, response.Status, nil
 }

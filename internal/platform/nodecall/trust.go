@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -37,17 +38,28 @@ func PublicSettings() *tls.Config { return rpcclient.SettingsTrusting(trustedCer
 
 // doAsPublic sends a request that is not between two nodes.
 func doAsPublic(request *http.Request, plain *http.Client) (*http.Response, error) {
-	if request.URL.Scheme != "https" {
-		return plain.Do(request)
+	ctx := request.Context()
+	if isOwnNode(request.URL.Host) {
+		ctx = rpcclient.WithoutProxy(ctx)
 	}
-	certificates := trustedCertificates()
-	if certificates == nil {
-		return plain.Do(request)
+	if request.URL.Scheme == "https" {
+		if certificates := trustedCertificates(); certificates != nil {
+			ctx = rpcclient.Trusting(ctx, certificates)
+		}
 	}
-	if plain == http.DefaultClient {
+	if plain == http.DefaultClient && ctx != request.Context() {
 		plain = rpcclient.HTTPClient
 	}
-	return plain.Do(request.WithContext(rpcclient.Trusting(request.Context(), certificates)))
+	response, err := plain.Do(request.WithContext(ctx))
+	return response, rpcclient.HideSecrets(err)
+}
+
+// isOwnNode reports whether the network.toml of this process has that address. No outgoing proxy is used to reach those.
+func isOwnNode(host string) bool {
+	network := trusted().Load()
+	return network != nil && slices.ContainsFunc(network.CurrentNodes(), func(node config.Node) bool {
+		return node.HTTP == host && node.Name != config.AnyGateway
+	})
 }
 
 // LacksHTTPS reports whether err says that a node has shown a public client the certificate that is meant for other

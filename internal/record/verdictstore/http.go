@@ -111,7 +111,7 @@ func get(ctx context.Context, network *config.Network, member, query string, rea
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s answers %s", url, response.Status)
+		return fmt.Errorf("%s answers %s", member, response.Status)
 	}
 	network.HearRemoved(member, response.Header.Values(removedHeader))
 	return read(bufio.NewReader(response.Body))

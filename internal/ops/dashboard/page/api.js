@@ -2,9 +2,12 @@
 
 const timeoutMs = 10_000;
 
+// resolve makes a URL absolute. It leaves out any password with which the page was opened, since fetch would refuse that.
+export const resolve = (url) => new URL(url, location.origin + location.pathname);
+
 // request fetches a URL and returns its JSON. It throws the body of an HTTP error.
 export async function request(url, options = {}) {
-  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(timeoutMs) });
+  const response = await fetch(resolve(url), { ...options, signal: AbortSignal.timeout(timeoutMs) });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }

@@ -1,6 +1,6 @@
 // This module runs the buttons of a local test network. The gateway decides whether the page shows them.
 
-import { callGateway, request, sleep } from "./api.js";
+import { callGateway, request, resolve, sleep } from "./api.js";
 import { logEvent } from "./events.js";
 import { follow } from "./trace.js";
 import { byId, html, show, capitalize } from "./render.js";
@@ -8,7 +8,7 @@ import { byId, html, show, capitalize } from "./render.js";
 const postControl = (path) => request(`controls/${path}`, { method: "POST" });
 
 export async function offerControls(chains) {
-  if (!(await fetch("controls")).ok) return;
+  if (!(await fetch(resolve("controls"))).ok) return;
   show("target", chains.map(({ name }) => html("option", { value: name }, capitalize(name))));
   byId("target").selectedIndex = Math.floor(chains.length / 2);
   byId("send").onclick = () => send(async () => {});

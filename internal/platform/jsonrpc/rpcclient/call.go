@@ -76,12 +76,12 @@ func (send Transport) Batch(ctx context.Context, url, method string, params [][]
 			return nil, answers[0].Error
 		}
 		_, err := readAnswer(text, url, status)
-		return nil, cmp.Or(err, fmt.Errorf("%s does not answer batches; check the URL", withoutKey(url)))
+		return nil, cmp.Or(err, fmt.Errorf("%s does not answer batches; check the URL", Origin(url)))
 	}
 	slices.SortFunc(answers, func(a, b Answer) int { return cmp.Compare(a.ID, b.ID) })
 	for id, answer := range answers {
 		if answer.ID != id {
-			return nil, fmt.Errorf("%s did not answer each call of a batch once", withoutKey(url))
+			return nil, fmt.Errorf("%s did not answer each call of a batch once", Origin(url))
 		}
 	}
 	return answers, nil
@@ -90,11 +90,11 @@ func (send Transport) Batch(ctx context.Context, url, method string, params [][]
 func (send Transport) post(ctx context.Context, url string, body []byte) (text []byte, status string, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
-		return nil, "", hideKey(err)
+		return nil, "", HideSecrets(err)
 	}
 	request.Header.Set("Content-Type", "application/json")
 	text, status, err = send(request)
-	return text, status, hideKey(err)
+	return text, status, HideSecrets(err)
 }
 
 // EncodeCall returns the body of a single call, whose ID is 1.
@@ -139,7 +139,7 @@ func readAnswer(text []byte, url, status string) (json.RawMessage, error) {
 		return nil, answer.Error
 	}
 	if err != nil || answer.Result == nil {
-		return nil, fmt.Errorf("%s answered %s with no JSON-RPC result; check the URL", withoutKey(url), status)
+		return nil, fmt.Errorf("%s answered %s with no JSON-RPC result; check the URL", Origin(url), status)
 	}
 	return answer.Result, nil
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 )
@@ -15,7 +16,7 @@ import (
 const MaxIdleConnections = 256
 
 // HTTPClient holds the connections that every Transport shares.
-var HTTPClient = &http.Client{Transport: new(Connections)}
+var HTTPClient = &http.Client{Transport: new(Connections), CheckRedirect: checkRedirect}
 
 // Connections is an http.RoundTripper that never has more connections to a server than it has had calls under way there
 // at once, and that makes no call wait for another. Its zero value is ready for use.
@@ -25,15 +26,27 @@ var HTTPClient = &http.Client{Transport: new(Connections)}
 type Connections struct {
 	mu sync.Mutex
 	// idle holds each server's unused transports. The last was used most recently, and is the likeliest to be connected.
-	idle map[string][]*http.Transport
+	idle map[route][]*http.Transport
+}
+
+// A route is a server, and whether it is reached through the environment's proxy.
+type route struct {
+	scheme, host string
+	isProxied    bool
 }
 
 // RoundTrip implements http.RoundTripper.
 func (c *Connections) RoundTrip(request *http.Request) (*http.Response, error) {
-	server := request.URL.Scheme + "://" + request.URL.Host
+	proxy, err := proxyFor(request)
+	if err != nil {
+		return nil, err
+	}
+	server := route{request.URL.Scheme, request.URL.Host, proxy != nil}
 	transport := c.take(server)
-	ctx := request.Context()
-	response, err := transport.RoundTrip(request.WithContext(context.WithValue(ctx, callContextKey{}, ctx)))
+	if transport == nil {
+		transport = newTransport(request.Context(), proxy)
+	}
+	response, err := transport.RoundTrip(asCall(request))
 	release := sync.OnceFunc(func() { c.put(server, transport) })
 	if err != nil {
 		release()
@@ -43,14 +56,26 @@ func (c *Connections) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-func (c *Connections) take(server string) *http.Transport {
+// take returns an idle transport, or nil.
+func (c *Connections) take(server route) *http.Transport {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if idle := c.idle[server]; len(idle) > 0 {
 		c.idle[server] = idle[:len(idle)-1]
 		return idle[len(idle)-1]
 	}
+	return nil
+}
+
+// newTransport returns the transport of one connection, for a call with that context. proxy may be nil.
+func newTransport(ctx context.Context, proxy *url.URL) *http.Transport {
+	settings, _ := ctx.Value(trustKey{}).(*tls.Config)
 	return &http.Transport{
+		// Behind a proxy, net/http makes the handshake by itself.
+		Proxy:               http.ProxyURL(proxy),
+		TLSClientConfig:     settings,
+		TLSHandshakeTimeout: 10 * time.Second,
+
 		DialContext:     duringCall(new(net.Dialer).DialContext),
 		DialTLSContext:  duringCall(dialTLS),
 		MaxConnsPerHost: 1,
@@ -58,10 +83,10 @@ func (c *Connections) take(server string) *http.Transport {
 	}
 }
 
-func (c *Connections) put(server string, transport *http.Transport) {
+func (c *Connections) put(server route, transport *http.Transport) {
 	c.mu.Lock()
 	if c.idle == nil {
-		c.idle = map[string][]*http.Transport{}
+		c.idle = map[route][]*http.Transport{}
 	}
 	hasRoom := len(c.idle[server]) < MaxIdleConnections
 	if hasRoom {
@@ -86,6 +111,11 @@ func (b releasingBody) Close() error {
 
 // callContextKey is the context key of the context of the call for which a connection is dialed.
 type callContextKey struct{}
+
+// asCall returns a request whose context duringCall can find.
+func asCall(request *http.Request) *http.Request {
+	return request.WithContext(context.WithValue(request.Context(), callContextKey{}, request.Context()))
+}
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 

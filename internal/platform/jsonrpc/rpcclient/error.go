@@ -2,9 +2,6 @@ package rpcclient
 
 import (
 	"encoding/json"
-	"errors"
-	"net/url"
-	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -78,18 +75,4 @@ func (e *Error) Unwrap() error {
 		}
 	}
 	return nil
-}
-
-// withoutKey returns a URL without its query, which may hold an API key. Errors end up in logs, so they quote this.
-func withoutKey(address string) string {
-	address, _, _ = strings.Cut(address, "?")
-	return address
-}
-
-// hideKey removes the API key from the URL that an error of net/http quotes, and returns the error.
-func hideKey(err error) error {
-	if e, ok := errors.AsType[*url.Error](err); ok {
-		e.URL = withoutKey(e.URL)
-	}
-	return err
 }

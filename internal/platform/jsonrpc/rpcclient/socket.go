@@ -3,7 +3,6 @@ package rpcclient
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"sync"
@@ -26,9 +25,9 @@ type Socket struct {
 
 // OpenSocket connects to a server. ctx limits only that.
 func OpenSocket(ctx context.Context, url string) (*Socket, error) {
-	conn, _, err := websocket.Dial(ctx, url, nil)
+	conn, _, err := dialSocket(ctx, url)
 	if err != nil {
-		return nil, fmt.Errorf("cannot open a WebSocket to %s", withoutKey(url)) // The cause would show the key.
+		return nil, err
 	}
 	conn.SetReadLimit(MaxAnswerBytes)
 	s := &Socket{conn: conn, closed: make(chan struct{})}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/coder/websocket"
@@ -29,13 +28,13 @@ func Subscribe(
 	if err != nil {
 		return err
 	}
-	socket, refused, err := websocket.Dial(ctx, url, nil)
+	socket, refused, err := dialSocket(ctx, url)
 	if err != nil {
 		var answer Answer
 		if refused != nil && refused.Body != nil && json.NewDecoder(refused.Body).Decode(&answer) == nil && answer.Error != nil {
 			return answer.Error
 		}
-		return fmt.Errorf("cannot open a WebSocket to %s", withoutKey(url)) // The cause would show the key.
+		return err
 	}
 	defer socket.CloseNow()
 	context.AfterFunc(ctx, func() { socket.CloseNow() })

@@ -31,7 +31,7 @@ func Watched(progressed func()) Transport {
 			_, err = io.CopyN(&answer, limited, progressBytes)
 		}
 		if err != io.EOF {
-			return nil, "", fmt.Errorf("read the answer of %s: %w", withoutKey(request.URL.String()), err)
+			return nil, "", fmt.Errorf("read the answer of %s: %w", Origin(request.URL.String()), err)
 		}
 		return answer.Bytes(), response.Status, nil
 	}
