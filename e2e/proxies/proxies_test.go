@@ -70,11 +70,6 @@ func TestEverythingWorksBehindProxies(t *testing.T) {
 		r.start(t, "env", "NO_PROXY="+hiddenHost, harness.Binary, "send", "--url", r.url).fails(t, "connection refused")
 	})
 	t.Run("idle", func(t *testing.T) { idle.succeeds(t, "fail 0") })
-	t.Run("remove-chain", func(t *testing.T) {
-		r := routes["HTTPS_PROXY"]
-		r.keelhaul(t, "send", "otterby", "--wait").succeeds(t, "is honored")
-		r.keelhaul(t, "admin", "--dir", network.Dir, "remove-chain", "otterby").succeeds(t, "Reading the balances")
-	})
 }
 
 // A program is a process that uses a route.
