@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -112,4 +113,17 @@ func (s *Sequencer) handleAdminRequest(request *AdminRequest, done chan<- error)
 	default:
 		done <- nil
 	}
+}
+
+// Pause stops new promises on a chain, or lets them resume. Open promises are still delivered. The change takes effect
+// once it is decided. Pause calls done once settlement holds it too, so that neither a backup nor an override undoes
+// it, and never calls done if this replica is deposed first.
+func (s *Sequencer) Pause(p admission.Pause, done func()) error {
+	switch {
+	case !s.Serving():
+		return errors.New("this replica does not lead; try again")
+	case int(p.Chain) >= s.chains.Count():
+		return fmt.Errorf("there is no chain %d; use this network's genesis", p.Chain)
+	}
+	return s.service.filler.Pause(p, done)
 }

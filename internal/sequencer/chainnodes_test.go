@@ -6,6 +6,8 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/sequencer/deliver"
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -29,12 +31,12 @@ func TestANodeThatIsCutOffFromSettlementKeepsNoChainOpenByItself(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			for _, names := range [][2]string{{"ferrow", "ferrow.standby"}, {"ferrow.standby", "ferrow"}} {
 				r := newRig(t)
-				r.chains.setNodes(&config.Topology{Nodes: []config.Node{{Name: "ferrow.standby", Role: config.ChainRole}}})
+				r.followTopology(&config.Topology{Nodes: []config.Node{{Name: "ferrow.standby", Role: config.ChainRole}}})
 				for start := r.now; r.now.Sub(start) < length; {
-					r.run(heartbeatInterval)
+					r.run(timing.HeartbeatInterval)
 					for i, n := range c.nodes {
 						if r.now.Sub(start) <= n.answersFor {
-							id := r.chains.link(names[i]).nextPing - 1
+							id := r.host.lastPing[names[i]]
 							r.Receive(r.now, names[i], &protocol.Pong{ID: id, ChainMs: uint64(r.now.UnixMilli()), CutOff: n.isCutOff})
 						}
 					}
@@ -54,7 +56,7 @@ func TestEveryReplicaTellsTheChainsSettlementsHeight(t *testing.T) {
 		}
 		return false
 	}
-	c.run(slowHeartbeatInterval)
+	c.run(timing.SlowHeartbeatInterval)
 	for _, r := range c.replicas {
 		if heights[r.name] != 1 {
 			t.Errorf("the Pings of %s have the height %d", r.name, heights[r.name])
@@ -66,7 +68,7 @@ func TestEveryReplicaTellsTheChainsSettlementsHeight(t *testing.T) {
 func newClusterWithStandby(t *testing.T) (*cluster, map[string]*protocol.Ping) {
 	c, pings := newCluster(t), map[string]*protocol.Ping{}
 	for _, r := range c.replicas {
-		r.chains.setNodes(&config.Topology{Nodes: []config.Node{{Name: "ferrow.standby", Role: config.ChainRole}}})
+		r.followTopology(&config.Topology{Nodes: []config.Node{{Name: "ferrow.standby", Role: config.ChainRole}}})
 	}
 	c.loses = func(sent envelope) bool {
 		if ping, isPing := sent.message.(*protocol.Ping); isPing && sent.to == "ferrow.standby" {
@@ -114,15 +116,15 @@ func TestAReceiptWaitsForBothNodesOfItsChainWhileBothAreLive(t *testing.T) {
 	names := []string{"ferrow", "ferrow.standby"}
 	for first, second := range []int{1, 0} {
 		r := newRig(t)
-		r.chains.setNodes(&config.Topology{Nodes: []config.Node{{Name: names[1], Role: config.ChainRole}}})
-		r.run(heartbeatInterval)
+		r.followTopology(&config.Topology{Nodes: []config.Node{{Name: names[1], Role: config.ChainRole}}})
+		r.run(timing.HeartbeatInterval)
 		for _, name := range names {
-			r.Receive(r.now, name, &protocol.Pong{ID: r.chains.link(name).nextPing - 1, ChainMs: uint64(r.now.UnixMilli())})
+			r.Receive(r.now, name, &protocol.Pong{ID: r.host.lastPing[name], ChainMs: uint64(r.now.UnixMilli())})
 		}
 		expectWait := func(when string, next promise.Position, want bool) {
 			t.Helper()
-			clear(r.outbox.deliveries)
-			if waits := r.outbox.awaits(awaitedLegs{end: protocol.Cursor{Block: 9, Next: next}}); waits != want {
+			r.tracker.Refresh()
+			if waits := r.tracker.Awaits(r.now, deliver.AwaitedLegs{End: protocol.Cursor{Block: 9, Next: next}}); waits != want {
 				t.Errorf("%s, the receipt waits: %t", when, waits)
 			}
 		}
@@ -131,7 +133,7 @@ func TestAReceiptWaitsForBothNodesOfItsChainWhileBothAreLive(t *testing.T) {
 		r.Receive(r.now, names[second], &protocol.LegsAck{Cursor: protocol.Cursor{Block: 9, Next: 1}})
 		expectWait("once both have it", 1, false)
 		expectWait("while one lacks the next leg", 2, true)
-		r.run(r.network.Tuning.LagLimit + 3*heartbeatInterval)
+		r.run(r.network.Tuning.LagLimit + 3*timing.HeartbeatInterval)
 		expectWait("once that node has fallen silent", 2, false)
 	}
 }

@@ -9,28 +9,30 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 var falseSender = common.Address(bytes.Repeat([]byte{0xfa}, common.AddressLength))
 
-func (c *cluster) check(frames [][]byte) *Check {
-	check := new(Check)
+func (c *cluster) check(frames [][]byte) *intake.Check {
+	check := new(intake.Check)
 	check.End(!slices.ContainsFunc(frames, func(frame []byte) bool { return bytes.Contains(frame, falseSender[:]) }))
 	return check
 }
 
 // commitUnchecked has the leader commit a frame of another gateway, and get its permit. The frame's check still runs.
-func (c *cluster) commitUnchecked(isFalse bool) *Check {
-	tx := decodedTransfer(c.t, c.network.Genesis.Chains[0].ChainID)
+func (c *cluster) commitUnchecked(isFalse bool) *intake.Check {
+	tx := c.transfer(0, 0)
 	if isFalse {
 		tx.From = falseSender
 	}
-	leader, check := c.leader(), new(Check)
+	leader, check := c.leader(), new(intake.Check)
 	frame := &protocol.Submit{Session: 1, Epoch: promise.Epoch(leader.Replica.Term()), Requests: encodedRequest(tx)}
-	leader.Receive(c.now, "other", &UncheckedSubmit{Submit: frame, Check: check})
+	leader.Receive(c.now, "other", &intake.UncheckedSubmit{Submit: frame, Check: check})
 	c.run(10 * clusterStep)
-	if len(leader.keeper.held) == 0 || !leader.leadership.permits.cover(leader.keeper.held[0].at.Index) {
+	if log := leader.Replica.Position(); leader.book.Undecided() == log.Pending || !leader.leadership.permits.Cover(log.Applied.Index) {
 		c.t.Fatal("the entry is not held with a permit")
 	}
 	return check
@@ -39,8 +41,8 @@ func (c *cluster) commitUnchecked(isFalse bool) *Check {
 func (c *cluster) expectPromiseCount(want promise.Sequence) {
 	c.t.Helper()
 	for _, r := range c.replicas {
-		if got := r.keeper.book.NextSequence - 1; !r.dead && (got != want || r.failure != nil || r.keeper.undecided() > 0) {
-			c.t.Errorf("%s has %d promises, want %d; %d entries are undecided (%v)", r.name, got, want, r.keeper.undecided(), r.failure)
+		if got := r.book.NextSequence() - 1; !r.dead && (got != want || r.failure != nil || r.book.Undecided() > 0) {
+			c.t.Errorf("%s has %d promises, want %d; %d entries are undecided (%v)", r.name, got, want, r.book.Undecided(), r.failure)
 		}
 	}
 }
@@ -50,7 +52,7 @@ func TestAnEntryIsDecidedOnlyOnceItsCheckHasPassed(t *testing.T) {
 	if isAwaited := c.commitUnchecked(false).End(true); !isAwaited {
 		t.Error("the end of the check would not wake the leader")
 	}
-	c.run(heartbeatInterval)
+	c.run(timing.HeartbeatInterval)
 	c.expectPromiseCount(1)
 }
 
@@ -63,7 +65,7 @@ func TestAFalseFrameInTheLogDelaysTheOthersOnlyUntilTheyAreSentAgain(t *testing.
 		}
 		return false
 	}
-	c.run(2 * heartbeatInterval)
+	c.run(2 * timing.HeartbeatInterval)
 	check := c.commitUnchecked(true)
 	g.submit("honest", 0, 0)
 	g.expectReceipts(8 * clusterStep)
@@ -71,7 +73,7 @@ func TestAFalseFrameInTheLogDelaysTheOthersOnlyUntilTheyAreSentAgain(t *testing.
 	g.expectReceipts(8 * clusterStep)
 	g.expectReceipts(8 * clusterStep)
 	c.acknowledge(0)
-	g.expectReceipts(heartbeatInterval, "honest")
+	g.expectReceipts(timing.HeartbeatInterval, "honest")
 	c.expectPromiseCount(1)
 }
 

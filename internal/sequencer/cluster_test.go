@@ -17,6 +17,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/internal/sequencer/answer"
+	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
+	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
+	"github.com/keelhaul/keelhaul/internal/sequencer/offer"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -47,7 +52,7 @@ type cluster struct {
 	eras     protocol.Eras     // what settlement holds
 	heldLegs []protocol.Cursor // the legs that the first chain holds; the other chains drop theirs
 	outputs  []output          // has only the last part of a reply that leaves in parts
-	parts    []*Reply          // all parts of all replies
+	parts    []answer.Reply    // all parts of all replies
 	frames   uint64            // how many frames propose has submitted
 	starts   uint64            // how many processes have started
 }
@@ -62,7 +67,7 @@ type envelope struct {
 type output struct {
 	at    time.Time
 	legs  *protocol.Legs
-	reply *Reply
+	reply *answer.Reply
 }
 
 // A replica is a sequencer with its host, which has only the methods that these tests make it call.
@@ -78,6 +83,10 @@ type replica struct {
 	busy     bool  // the replica is inside a call, so its messages wait
 	slow     bool  // the replica's disk finishes no write
 	failure  error // the reason for which the replica has stopped itself
+
+	lastProposal []byte // the last entry that the replica has proposed
+	proposedAt   time.Time
+	readers      testReaders
 
 	anchorStalls bool
 	anchored     promise.Sequence
@@ -96,13 +105,13 @@ func (r *replica) SendLegs(chain string, legs *protocol.Legs) {
 	r.work(r.cluster.legsTime)
 }
 
-func (r *replica) Reply(reply *Reply) {
-	r.cluster.gateway.Receive(r.name, &protocol.Answer{Basis: reply.basis})
+func (r *replica) Reply(reply answer.Reply) {
+	r.cluster.gateway.Receive(r.name, &protocol.Answer{Basis: reply.Draft.Basis})
 	r.cluster.parts = append(r.cluster.parts, reply)
-	if len(reply.awaited) == 0 {
-		r.cluster.outputs = append(r.cluster.outputs, output{at: r.cluster.now, reply: reply})
+	if reply.Undelivered.IsEmpty() {
+		r.cluster.outputs = append(r.cluster.outputs, output{at: r.cluster.now, reply: &reply})
 	}
-	if !reply.isFollowUp {
+	if !reply.IsFollowUp {
 		r.work(r.cluster.replyTime)
 	}
 }
@@ -127,12 +136,20 @@ func (r *replica) Anchor(last protocol.HighestSequence, _ bool) promise.Sequence
 func (r *replica) Fail(err error)   { r.failure = err }
 func (*replica) Gateways() []string { return []string{"gateway"} }
 
-func (r *replica) Check(frames [][]byte) *Check { return r.cluster.check(frames) }
+func (r *replica) Check(frames [][]byte) *intake.Check { return r.cluster.check(frames) }
 
-func (*replica) Proposing(raftlog.EntryID, []byte, []*Check) {}
-func (*replica) Sign(*Reply)                                 {}
-func (*replica) BeginLog(Log)                                {}
-func (*replica) Wake()                                       {}
+func (r *replica) Proposing(_ raftlog.EntryID, data []byte, _ []*intake.Check) {
+	r.lastProposal, r.proposedAt = append(r.lastProposal[:0], data...), r.cluster.now
+}
+
+// window returns the block window that a sequencer would choose now, without a commit margin.
+func (s *Sequencer) window(chain int) admission.BlockWindow {
+	return s.windows.BlockWindow(s.now, chain, 0)
+}
+
+func (*replica) Sign(*answer.Draft)  {}
+func (*replica) BeginLog(epochs.Log) {}
+func (*replica) Wake()               {}
 
 func (r *replica) Decided(raftlog.EntryID) { r.work(r.cluster.decisionTime) }
 
@@ -187,9 +204,9 @@ func (c *cluster) start(r *replica) {
 	seed := c.starts
 	c.starts++
 	quiet := slog.New(slog.DiscardHandler)
-	r.Sequencer = New(c.network, r.name, Log{}, seed, r, quiet)
+	r.Sequencer = New(c.network, r.name, epochs.Log{}, seed, r, quiet)
 	settings := raftlog.Config{
-		Self: r.name, ElectionTimeout: c.network.Tuning.Election, TolerableDelay: TolerableDelay, Seed: seed, Log: quiet,
+		Self: r.name, ElectionTimeout: c.network.Tuning.Election, TolerableDelay: offer.TolerableDelay, Seed: seed, Log: quiet,
 		CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, MemoryBytes: 1 << 30,
 	}
 	for _, member := range c.replicas {
@@ -200,10 +217,11 @@ func (c *cluster) start(r *replica) {
 		stored.First, stored.Next = 1, uint64(len(r.log))+1
 		stored.Read = func(index uint64) (*pb.Entry, error) { return r.log[index-1], nil }
 	}
-	var err error
-	if r.Replica, err = raftlog.New(c.now, settings, stored, r, r.Sequencer); err != nil {
+	replica, err := raftlog.New(c.now, settings, stored, r, r.Sequencer)
+	if err != nil {
 		c.t.Fatal(err)
 	}
+	r.Attach(replica)
 }
 
 func (c *cluster) restartGateway() { c.gateway = witness.New(&replica{cluster: c, name: "gateway"}) }
@@ -253,7 +271,7 @@ func (c *cluster) step() {
 		}
 		r.Tick(c.now)
 		if c.pullsAfterEachTick {
-			r.streams.handlePull(r.chains.links[0].nodes[0], &protocol.PullLegs{})
+			r.Receive(c.now, "ferrow", &protocol.PullLegs{})
 		}
 		r.Flush(c.now)
 	}
@@ -342,19 +360,16 @@ func (c *cluster) proposeOn(chain int, nonce uint64) (open promise.BlockNumber) 
 	c.t.Helper()
 	c.submitOn(chain, nonce)
 	leader := c.leader()
-	if len(leader.intake.queue) > 0 {
+	if !leader.service.queue.IsEmpty() {
 		c.t.Fatal("the leader has not proposed the frame")
 	}
-	return leader.windows.blockWindow(chain, 0).First
+	return leader.window(chain).First
 }
 
 // submitOn gives the leader a frame with one transfer, which the leader may queue.
 func (c *cluster) submitOn(chain int, nonce uint64) {
 	c.t.Helper()
-	tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(c.network.Genesis.Chains[chain].ChainID, nonce)))
-	if err != nil {
-		c.t.Fatal(err)
-	}
+	tx := c.transfer(chain, nonce)
 	leader := c.leader()
 	frame := protocol.AppendRequest(nil, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 1})
 	leader.Receive(c.now, "gateway", &protocol.Submit{
@@ -375,7 +390,7 @@ func (c *cluster) promisedBlocks() (blocks []promise.BlockNumber) {
 		if o.reply == nil {
 			continue
 		}
-		decision := o.reply.Decisions.List[0]
+		decision := o.reply.Draft.Decisions.List[0]
 		if decision.Batch == nil {
 			c.t.Fatalf("a request was refused: %v", decision.Refusal)
 		}
@@ -392,7 +407,7 @@ func (c *cluster) expectLegsIn(block promise.BlockNumber) {
 	c.t.Helper()
 	want := protocol.Cursor{Block: block, Next: promise.Position(c.frames)}
 	for _, r := range c.replicas {
-		if cursor := r.keeper.book.CommitCursor(0); !r.dead && cursor != want {
+		if cursor := r.book.CommitCursor(0); !r.dead && cursor != want {
 			c.t.Errorf("the book of %s ends at %+v, want %+v", r.name, cursor, want)
 		}
 	}
@@ -404,4 +419,21 @@ func (c *cluster) expectLegsIn(block promise.BlockNumber) {
 			c.t.Errorf("legs for block %d were sent %v after its seal", o.legs.Block, o.at.Sub(c.seal(o.legs.Block)))
 		}
 	}
+}
+
+// transfer returns the test sender's transfer on a chain.
+func (c *cluster) transfer(chain int, nonce uint64) ethtx.Tx {
+	return transferOn(c.t, c.network, chain, nonce)
+}
+
+func transferOn(t testing.TB, network *config.Network, chain int, nonce uint64) ethtx.Tx {
+	tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(network.Genesis.Chains[chain].ChainID, nonce)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return tx
+}
+
+func encodedRequest(tx ethtx.Tx) []byte {
+	return protocol.AppendRequest(nil, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 1})
 }

@@ -7,14 +7,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
-	"github.com/keelhaul/keelhaul/internal/sequencer/framecopies"
+	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
 )
 
 // This file connects a node to package framecopies.
 
 // prepare runs on the goroutine that reads from a peer, and returns the messages for the event loop.
 func (h *nodeHost) prepare(from string, messages []any) []any {
-	return h.frameChecker.receive(from, slices.DeleteFunc(messages, func(message any) (isHandled bool) {
+	return h.checker.Receive(from, slices.DeleteFunc(messages, func(message any) (isHandled bool) {
 		switch m := message.(type) {
 		case *protocol.FrameCopy:
 			h.keepCopy(from, m)
@@ -23,7 +23,7 @@ func (h *nodeHost) prepare(from string, messages []any) []any {
 			h.appends.Hear(time.Now(), from, m)
 			return true
 		case *protocol.Signatures:
-			h.signer.kept.AddShared(m.Kept)
+			h.signer.Kept.AddShared(m.Kept)
 			return true
 		case *protocol.Raft:
 			h.copies.Restore(time.Now(), m)
@@ -39,22 +39,13 @@ func (h *nodeHost) keepCopy(gateway string, m *protocol.FrameCopy) {
 	if digest, isKept := h.copies.Keep(time.Now(), gateway, m.Requests); isKept {
 		h.Transport.Send(m.Leader, &protocol.HasFrame{Digest: digest})
 	}
-	f := h.parse(m.Requests)
-	f.takeHints(m.Hints)
-	h.keepHints(f)
-	h.free(f)
+	h.checker.KeepHints(m)
 }
 
 // Proposing is part of Host.
-func (h *nodeHost) Proposing(at raftlog.EntryID, data []byte, checks []*Check) {
-	h.checkQueued()
-	var copied []*framecopies.Frame
-	for _, check := range checks {
-		if check != nil && check.copied != nil {
-			copied = append(copied, check.copied)
-		}
-	}
-	if len(copied) > 0 {
+func (h *nodeHost) Proposing(at raftlog.EntryID, data []byte, checks []*intake.Check) {
+	h.checker.CheckQueued()
+	if copied := intake.CopiesOf(checks); len(copied) > 0 {
 		h.appends.NoteEntry(at.Index, at.Term, data, copied)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/sequencer/load"
 	"github.com/keelhaul/keelhaul/internal/testing/clocktest"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -56,7 +57,7 @@ func TestALeaderThatDecidesManyLateEntriesTogetherStaysTheLeader(t *testing.T) {
 	term := c.leader().Replica.Term()
 	c.stalled = true
 	var open promise.BlockNumber
-	const entries = minWindowEntries / 2
+	const entries = load.MinWindowEntries / 2
 	for range entries {
 		open = c.propose()
 		c.run(10 * time.Millisecond)
@@ -123,7 +124,7 @@ func TestLegsAreSentBeforeTheirReply(t *testing.T) {
 			continue
 		}
 		replies++
-		if sequence := o.reply.Decisions.List[0].Sequence(); sequence > sent {
+		if sequence := o.reply.Draft.Decisions.List[0].Sequence(); sequence > sent {
 			t.Fatalf("promise %d was passed on to be signed when only the legs up to %d had been sent", sequence, sent)
 		}
 	}

@@ -9,6 +9,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/internal/sequencer/chains"
+	"github.com/keelhaul/keelhaul/internal/sequencer/load"
+	"github.com/keelhaul/keelhaul/internal/sequencer/order"
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -27,7 +31,7 @@ func (c *cluster) follower() *replica {
 // killAfterDecision kills the leader when it has just decided the last request, and nobody else knows of that.
 func (c *cluster) killAfterDecision() {
 	leader := c.leader()
-	for leader.keeper.book.CommitCursor(0).Next != promise.Position(c.frames) {
+	for leader.book.CommitCursor(0).Next != promise.Position(c.frames) {
 		c.step()
 	}
 	c.kill(leader)
@@ -38,7 +42,7 @@ func (c *cluster) leaveBehind(r *replica) {
 	r.slow = true
 	leader := c.leader()
 	for range 300 {
-		leader.leadership.proposer.proposeEntry(leader.leadership.proposer.newEntry())
+		leader.leadership.proposer.ProposeEntry(leader.now, leader.leadership.proposer.NewEntry(leader.now))
 		c.step()
 	}
 	c.run(20 * clusterStep)
@@ -82,7 +86,7 @@ func TestTheDeathOfTheLeaderAndAFollowerKeepsTheBlocksOfPromisesInFlight(t *test
 	c.start(leader)
 	c.start(follower)
 	c.run(recoveryTime)
-	placed := c.leader().keeper.book.CommitCursor(0)
+	placed := c.leader().book.CommitCursor(0)
 	if placed.Next != 1 {
 		t.Fatalf("the book ends at %+v, without the request", placed)
 	}
@@ -121,11 +125,11 @@ func TestAReplicaGivesNoPermitForATermThatItHasLeft(t *testing.T) {
 	follower := c.follower()
 	barrier := follower.Replica.Trust().Barrier
 	term := follower.Replica.Term()
-	if permit := follower.permitGiver.give(&protocol.WantPermit{Term: term - 1}); permit != nil {
+	if permit := follower.permitGiver.Give(&protocol.WantPermit{Term: term - 1}); permit != nil {
 		t.Errorf("got %+v", permit)
 	}
-	follower.permitGiver.permitted = 0 // as after a restart
-	if permit := follower.permitGiver.give(&protocol.WantPermit{Term: term}); permit.Earlier != barrier || barrier == 0 {
+	follower.permitGiver = order.NewPermitGiver(follower.Replica) // as after a restart
+	if permit := follower.permitGiver.Give(&protocol.WantPermit{Term: term}); permit.Earlier != barrier || barrier == 0 {
 		t.Errorf("got %+v from a replica whose barrier is entry %d", permit, barrier)
 	}
 }
@@ -150,8 +154,8 @@ func TestAFollowersAbsenceClosesNoBlockEarly(t *testing.T) {
 	expectUsualCutoff := func(when string) {
 		c.run(3 * time.Second)
 		block := c.network.Genesis.BlockAt(0, c.now.UnixMilli()) + 2
-		c.runUntil(c.seal(block).Add(-c.network.Tuning.Cutoff - heartbeatInterval))
-		if open := leader.windows.blockWindow(0, 0).First; open != block {
+		c.runUntil(c.seal(block).Add(-c.network.Tuning.Cutoff - timing.HeartbeatInterval))
+		if open := leader.window(0).First; open != block {
 			t.Errorf("while a follower is %s, block %d is open just before the cut-off of block %d", when, open, block)
 		}
 	}
@@ -203,7 +207,7 @@ func TestALeaderThatHearsNoFollowerIsReplacedInTime(t *testing.T) {
 
 // stallFullEntries proposes full entries in a stall that ends when their block seals, and returns that block.
 func (c *cluster) stallFullEntries(entries int) (open promise.BlockNumber) {
-	c.padding = fullEntryBytes
+	c.padding = load.FullEntryBytes
 	c.stalled = true
 	for range entries {
 		open = c.propose()
@@ -218,7 +222,7 @@ func TestALeaderThatIsDeposedFinishesTheEntriesThatItHasConfirmed(t *testing.T) 
 	c := newCluster(t)
 	leader := c.leader()
 	open := c.stallFullEntries(8)
-	for end := c.now.Add(recoveryTime); !leader.keeper.partlyDecided && c.now.Before(end); {
+	for end := c.now.Add(recoveryTime); !leader.book.IsPartlyDecided() && c.now.Before(end); {
 		c.step()
 	}
 	c.stalled = true
@@ -235,11 +239,11 @@ func TestManyLateEntriesAreDecidedOverSeveralFlushes(t *testing.T) {
 	leader := c.leader()
 	open := c.stallFullEntries(entries)
 	for end := c.now.Add(recoveryTime); c.now.Before(end); {
-		before := leader.keeper.book.NextSequence
+		before := leader.book.NextSequence()
 		c.step()
-		made := leader.keeper.book.NextSequence - 1
-		if leader.keeper.book.NextSequence > before+1 {
-			t.Fatalf("one Flush decided %d full entries", leader.keeper.book.NextSequence-before)
+		made := leader.book.NextSequence() - 1
+		if leader.book.NextSequence() > before+1 {
+			t.Fatalf("one Flush decided %d full entries", leader.book.NextSequence()-before)
 		}
 		if made > 0 && made < entries {
 			if _, save := leader.Checkpoint(); save != nil {
@@ -259,7 +263,7 @@ func TestTheEntriesOfAStallSpanLittleOfTheBooksClock(t *testing.T) {
 	c.propose()
 	for height := range uint64(14) {
 		c.run(time.Second)
-		status := *leader.settlement.status
+		status := *leader.settlement.Status()
 		status.Height = height + 2
 		leader.Receive(c.now, "settlement", &status)
 	}
@@ -275,7 +279,7 @@ func TestTheEntriesOfAStallSpanLittleOfTheBooksClock(t *testing.T) {
 		}
 		spanMs += entry.ElapsedMs
 	}
-	if spanMs > millis(maxExtraMargin) {
+	if spanMs > timing.Millis(chains.MaxExtraMargin) {
 		t.Errorf("the entries after the first promise span %d ms", spanMs)
 	}
 }
@@ -283,7 +287,7 @@ func TestTheEntriesOfAStallSpanLittleOfTheBooksClock(t *testing.T) {
 // receipts returns how many requests have got a promise.
 func (c *cluster) receipts() (count int) {
 	for _, o := range c.outputs {
-		if o.reply != nil && o.reply.Decisions.List[0].Batch != nil {
+		if o.reply != nil && o.reply.Draft.Decisions.List[0].Batch != nil {
 			count++
 		}
 	}
@@ -317,7 +321,7 @@ func TestDisksThatStayVerySlowServeAfterTheFirstCommits(t *testing.T) {
 	submitFor(8 * time.Second)
 	sent := int(c.frames)
 	submitFor(3500 * time.Millisecond)
-	if promised := int(c.leader().keeper.book.NextSequence - 1); promised < sent {
+	if promised := int(c.leader().book.NextSequence() - 1); promised < sent {
 		t.Errorf("%d of %d requests have a promise 3.5 s after the last of them", promised, sent)
 	}
 }
@@ -363,8 +367,8 @@ func TestNoPingVouchesForACursorThatLacksADeadLeadersLastLegs(t *testing.T) {
 			if r.dead || r.Replica.Term() == oldTerm {
 				continue
 			}
-			r.chains.ping(r.leadership != nil, r.settlement.height(), r.openSlot)
-			last = *c.inFlight[len(c.inFlight)-len(r.chains.links)].message.(*protocol.Ping)
+			r.chains.Ping(r.now, r.leadership != nil, r.settlement.Height(), r.sequencers(), r.openSlot)
+			last = *c.inFlight[len(c.inFlight)-r.chains.Count()].message.(*protocol.Ping)
 			if !last.Behind && last.CommitCursor != (protocol.Cursor{Block: open, Next: 1}) {
 				t.Fatalf("%s vouches for %+v", r.name, last.CommitCursor)
 			}
@@ -381,7 +385,7 @@ func TestAChainThatDiesIsClosedAsSoonAsTheFollowersSeeIt(t *testing.T) {
 		r.Receive(c.now, "ferrow", &protocol.Disconnected{})
 	}
 	c.step()
-	if window := c.leader().windows.blockWindow(0, 0); window.First != 0 {
+	if window := c.leader().window(0); window.First != 0 {
 		t.Errorf("the chain has the window %+v", window)
 	}
 }

@@ -35,11 +35,11 @@ func (c *counters) countLeaderChange(epoch promise.Epoch, hasCaughtUp bool) {
 // The rest of this file runs only when someone asks for /status or /metrics.
 
 func (s *Sequencer) chainHealth(chain int) api.ChainHealth {
-	health := api.ChainHealth{Name: s.chains.links[chain].name, Paused: s.keeper.book.Paused(chain)}
-	if status := s.chains.links[chain].bestStatus(s.now); status.Known {
+	health := api.ChainHealth{Name: s.book.Genesis().Chains[chain].Name, Paused: s.book.Paused(chain)}
+	if status := s.chains.Status(s.now, chain); status.Known {
 		health.DelayMs = &status.DelayMs
 	}
-	health.Exhausted = s.keeper.book.Exhausted(chain)
+	health.Exhausted = s.book.Exhausted(chain)
 	health.Accepting = s.Serving() && s.openSlot(chain).Accepting
 	return health
 }
@@ -47,28 +47,28 @@ func (s *Sequencer) chainHealth(chain int) api.ChainHealth {
 // status returns whether the replica is ready, and the fields that a sequencer adds to /status.
 func (s *Sequencer) status() (ready bool, extra map[string]any) {
 	var chains []api.ChainHealth
-	for i := range s.keeper.book.Genesis().Running {
+	for i := range s.book.Genesis().Running {
 		chains = append(chains, s.chainHealth(i))
 	}
 	var activeSigners []common.Address
-	if s.settlement.status != nil {
-		activeSigners = s.settlement.status.Signers
+	if s.settlement.Status() != nil {
+		activeSigners = s.settlement.Status().Signers
 	}
-	return s.Replica.Current() && !s.isOverridden(), map[string]any{
+	return s.Replica.Current() && !s.eras.IsOverridden(), map[string]any{
 		"state":         s.State(),
 		"leader":        s.Serving(),
 		"epoch":         s.Replica.Term(),
-		"sequence":      s.keeper.book.NextSequence - 1,
-		"outstanding":   s.keeper.book.Outstanding(time.Now().UnixMilli()),
+		"sequence":      s.book.NextSequence() - 1,
+		"outstanding":   s.book.Outstanding(time.Now().UnixMilli()),
 		"chains":        chains,
 		"replicas":      s.Replica.List(),
-		"earlierRules":  s.keeper.book.Rules < admission.LatestRules,
+		"earlierRules":  s.book.Rules() < admission.LatestRules,
 		"unheard":       s.Replica.Contact().Unheard,
-		"signer":        *s.key.address,
-		"registered":    s.settlement.status != nil && !s.key.isInactive(),
+		"signer":        *s.key.Address(),
+		"registered":    s.key.IsActive(),
 		"activeSigners": activeSigners,
-		"rollback":      s.settlement.rollback.isProven,
-		"problem":       cmp.Or(s.settlement.rollback.problem(), s.witnesses.problem()),
+		"rollback":      s.settlement.IsRolledBack(),
+		"problem":       cmp.Or(s.settlement.Problem(), s.witnesses.Problem(s.now)),
 	}
 }
 
@@ -77,20 +77,20 @@ func (h *nodeHost) registerMetrics() {
 	h.Gauge("keelhaul_sequencer_leader", "1 if this replica leads and takes requests.", nil, node.OneIf(func() bool { return h.sequencer.Serving() }))
 	h.Gauge("keelhaul_sequencer_signer_unknown",
 		"1 if this replica's key is not an active signer at settlement, so that it cannot lead.", nil,
-		node.OneIf(func() bool { return h.sequencer.key.isInactive() }))
+		node.OneIf(func() bool { return h.sequencer.key.IsInactive() }))
 	h.Gauge("keelhaul_sequencer_sharing",
 		"Above 0 while the load makes gateways and followers take work from the leader.", nil,
-		func() float64 { return float64(h.sequencer.load.level) })
+		func() float64 { return float64(h.sequencer.load.Level()) })
 	h.Gauge("keelhaul_sequencer_epoch", "The newest epoch that this replica knows.", nil,
 		func() float64 { return float64(h.sequencer.Replica.Term()) })
 	h.Gauge("keelhaul_sequencer_sequence", "The last promise in this replica's book.", nil,
-		func() float64 { return float64(h.sequencer.keeper.book.NextSequence - 1) })
+		func() float64 { return float64(h.sequencer.book.NextSequence() - 1) })
 	h.Gauge("keelhaul_sequencer_outstanding", "Promises whose blocks have not all sealed.", nil,
-		func() float64 { return float64(h.sequencer.keeper.book.Outstanding(time.Now().UnixMilli())) })
+		func() float64 { return float64(h.sequencer.book.Outstanding(time.Now().UnixMilli())) })
 	h.Gauge("keelhaul_sequencer_reserved_ether", "The penalties of all open promises, recorded or not.", nil,
-		func() float64 { return genesis.InEther(h.sequencer.keeper.book.Reserved()) })
+		func() float64 { return genesis.InEther(h.sequencer.book.Reserved()) })
 	h.Gauge("keelhaul_sequencer_escrow_ether", "The escrow that may back promises, reserved or not.", nil,
-		func() float64 { return genesis.InEther(h.sequencer.keeper.book.Escrow) })
+		func() float64 { return genesis.InEther(h.sequencer.book.Escrow()) })
 	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "keelhaul_sequencer_leader_changes_total",
 		Help: "New leaders that this replica has seen since it caught up.",
@@ -99,10 +99,18 @@ func (h *nodeHost) registerMetrics() {
 		Name: "keelhaul_sequencer_placed_anew_total",
 		Help: "Times that this leader found entries late, and chose their blocks again.",
 	}, h.Reading(func() float64 { return float64(h.sequencer.counters.placedAnew) }))
-	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
-		Name: "keelhaul_sequencer_repeats_declined_total",
-		Help: "Repeats of old requests that got outcome_unknown because too many were waiting.",
-	}, func() float64 { return float64(h.repeats.declined.Load()) })
 	h.registerChainMetrics()
 	h.registerBookMetrics()
+}
+
+// registerBookMetrics registers the measures of the book's own stage.
+func (h *nodeHost) registerBookMetrics() {
+	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
+		Name: "keelhaul_sequencer_book_busy_seconds_total",
+		Help: "How long the book has decided requests or closed legs, on the event loop or beside it.",
+	}, h.Reading(func() float64 { return h.sequencer.book.Work().Busy.Seconds() }))
+	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
+		Name: "keelhaul_sequencer_late_parsings_total",
+		Help: "Entries that the event loop parsed itself, because parsing them ahead had not finished.",
+	}, h.Reading(func() float64 { return float64(h.sequencer.book.Work().LateParsings) }))
 }

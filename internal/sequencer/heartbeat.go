@@ -6,16 +6,10 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
+	"github.com/keelhaul/keelhaul/internal/sequencer/load"
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 	"github.com/keelhaul/keelhaul/promise"
-)
-
-const (
-	// heartbeatInterval is how often a replica pings the chains and reports their status to the leader, and how often
-	// the leader sends heartbeats to the gateways.
-	heartbeatInterval = 25 * time.Millisecond
-	// slowHeartbeatInterval is how often a replica asks for the settlement status, and how often a follower sends its
-	// reports and heartbeats to nodes other than the leader.
-	slowHeartbeatInterval = 100 * time.Millisecond
 )
 
 // heartbeats says when a replica last did its periodic work.
@@ -24,66 +18,66 @@ type heartbeats struct {
 	sent           uint64 // numbers the heartbeats to the gateways
 }
 
-// heartbeat does the work of one heartbeatInterval, and that of a slowHeartbeatInterval, if they have passed.
+// heartbeat does the work of one timing.HeartbeatInterval, and that of a timing.SlowHeartbeatInterval, if they have passed.
 func (s *Sequencer) heartbeat() {
-	if s.now.Sub(s.heartbeats.last) < heartbeatInterval {
+	if s.now.Sub(s.heartbeats.last) < timing.HeartbeatInterval {
 		return
 	}
 	s.heartbeats.last = s.now
-	slow := s.now.Sub(s.heartbeats.lastSlow) >= slowHeartbeatInterval
+	slow := s.now.Sub(s.heartbeats.lastSlow) >= timing.SlowHeartbeatInterval
 	leading := s.leadership != nil
-	s.announcer.announce(leading)
+	s.announcer.Announce(leading)
 	if leading {
-		s.leadership.permits.askAgain()
+		s.leadership.permits.AskAgain()
 	}
-	report := s.windows.withPeaks(s.offer.measure())
-	report.Anchored = s.outbox.anchoredHere
-	s.chains.sendReport(report, slow)
-	s.chains.ping(leading, s.settlement.height(), s.openSlot)
-	if slow || s.intake != nil {
+	report := s.windows.WithPeaks(s.now, s.offer.Measure())
+	report.Anchored = s.tracker.AnchoredHere()
+	s.chains.SendReport(s.now, report, slow)
+	s.chains.Ping(s.now, leading, s.settlement.Height(), s.sequencers(), s.openSlot)
+	if slow || s.service != nil {
 		s.sendGatewayHeartbeats()
 	}
 	if slow {
 		s.heartbeats.lastSlow = s.now
-		s.sessions.forget(s.now, s.host.Gateways())
+		s.sessions.Forget(s.now, s.host.Gateways())
 	}
 }
 
 // openSlot returns the block, prices and limits that a request on a chain would meet now.
 func (s *Sequencer) openSlot(chain int) protocol.OpenSlot {
 	if leader := s.leadership; leader != nil {
-		return s.windows.openSlot(chain, leader.proposer.commitMargin, leader.proposer.logIsStalled())
+		return leader.proposer.OpenSlot(s.now, chain)
 	}
-	return s.windows.openSlot(chain, 0, false)
+	return s.windows.OpenSlot(s.now, chain, 0, false)
 }
 
 // sendGatewayHeartbeats sends every gateway a heartbeat, which says whether this replica takes requests.
 func (s *Sequencer) sendGatewayHeartbeats() {
 	s.heartbeats.sent++
 	heartbeat := protocol.Heartbeat{
-		RegistryVersion: s.keeper.book.Genesis().RegistryVersion,
+		RegistryVersion: s.book.Genesis().RegistryVersion,
 		Epoch:           promise.Epoch(s.Replica.Term()),
 		Counter:         s.heartbeats.sent,
 		Leading:         s.Serving(),
-		Interval:        s.offer.reach.heartbeat,
+		Interval:        s.offer.Interval(),
 		Log:             s.log.Era,
-		WantsCopies:     s.load.level >= sharesWork && s.Replica.Current(),
-		Held:            s.eras.known.Held.Basis,
-		NextSequence:    s.releaser.nextSequence(),
+		WantsCopies:     s.load.Level() >= load.SharesWork && s.Replica.Current(),
+		Held:            s.eras.Known().Held.Basis,
+		NextSequence:    s.publisher.NextSequence(),
 		Applied:         protocol.Basis(s.Replica.Position().Applied),
 		LogEnd:          protocol.Basis(cmp.Or(s.Replica.Position().Durable, s.Replica.Position().Last)),
 		TakesTerms:      true,
 		HasRelease5:     s.HasRelease5(),
 	}
-	oldestWaiting := map[string]protocol.FrameID{}
+	var oldestWaiting map[string]protocol.FrameID
 	if heartbeat.Leading {
-		if s.key.address != nil {
-			heartbeat.Signer = *s.key.address
+		if s.key.Address() != nil {
+			heartbeat.Signer = *s.key.Address()
 		}
-		for i := range s.chains.links {
+		for i := range s.chains.Count() {
 			heartbeat.Slots = append(heartbeat.Slots, s.openSlot(i))
 		}
-		findOldestWaiting(oldestWaiting, s.outbox.replies, s.intake.proposed, s.intake.queue)
+		oldestWaiting = intake.FindOldestWaiting(s.outbox.Frames, s.service.filler.Frames, s.service.queue.Frames)
 	}
 	for _, gateway := range s.host.Gateways() {
 		heartbeat.OldestWaiting = oldestWaiting[gateway]
@@ -92,19 +86,4 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 }
 
 // HasRelease5 reports whether the rules in force are those of release 5, or later ones.
-func (s *Sequencer) HasRelease5() bool { return s.keeper.book.Rules >= admission.Rules10 }
-
-// findOldestWaiting stores in oldest, for each gateway, the first unanswered frame of the gateway's last session. The
-// stages that a frame passes are given from the last to the first.
-func findOldestWaiting(oldest map[string]protocol.FrameID, stages ...[]*Reply) {
-	for _, replies := range stages {
-		for _, reply := range replies {
-			m := reply.Submit
-			known := oldest[reply.Gateway]
-			isOtherSession := m.Incarnation != known.Incarnation || m.Session != known.Session
-			if isOtherSession && !reply.endsWaits() {
-				oldest[reply.Gateway] = protocol.FrameID{Incarnation: m.Incarnation, Session: m.Session, Frame: m.Frame}
-			}
-		}
-	}
-}
+func (s *Sequencer) HasRelease5() bool { return s.book.Rules() >= admission.Rules10 }

@@ -1,9 +1,13 @@
 package sequencer
 
 import (
-	"slices"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/sequencer/chains"
+	"github.com/keelhaul/keelhaul/internal/sequencer/deliver"
+	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
+	"github.com/keelhaul/keelhaul/internal/sequencer/order"
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -42,44 +46,49 @@ const (
 	Overridden State = "overridden"
 )
 
-// silentChainWait is how long after catching up a replica waits for the first status of every chain, so that it refuses
-// no request for a healthy chain. After that time the replica may serve without the chains that have not answered.
-const silentChainWait = time.Second
-
 // A lifecycle holds what only some states have. Only this file changes it.
 type lifecycle struct {
 	caughtUpAt time.Time   // when this replica first caught up with the log, or zero until then
 	leadership *leadership // nil unless this replica is the Raft leader
-	intake     *intake     // nil except in Serving and Draining
+	service    *service    // nil except in Serving and Draining
 	stopping   bool        // set for good by PrepareToStop
 }
 
 // A leadership is the parts that propose and decide entries in one term in which this replica is the Raft leader.
 type leadership struct {
-	term     uint64
-	sharer   *workSharer
-	proposer *proposer
-	permits  *permits
-	decider  *decider
+	term       uint64
+	sharer     *order.Sharer
+	proposer   *order.Proposer
+	permits    *order.Permits
+	decider    *order.Decider
+	deliverers *deliver.Deliverers
 
 	hasServed bool
+}
+
+// A service is the parts that a leader has while it takes requests. It lasts for at most one epoch.
+type service struct {
+	epoch    promise.Epoch
+	queue    *intake.Queue
+	filler   *order.Filler
+	importer *chains.Importer
 }
 
 // State returns the replica's state. It is derived and not stored, because Raft and settlement can change it with any
 // message.
 func (s *Sequencer) State() State {
 	switch {
-	case s.keeper.hasDiverged():
+	case s.book.HasDiverged():
 		return Diverged
-	case s.isOverridden():
+	case s.eras.IsOverridden():
 		return Overridden
-	case s.Serving() && !s.key.isInactive() && !s.stopping:
+	case s.Serving() && !s.key.IsInactive() && !s.stopping:
 		return Serving
-	case s.intake != nil:
+	case s.service != nil:
 		return Draining
 	case s.stopping:
 		return Stopping
-	case s.leadership != nil && s.key.isInactive():
+	case s.leadership != nil && s.key.IsInactive():
 		return LeadingWithoutKey
 	case s.leadership != nil:
 		return TakingOver
@@ -92,7 +101,7 @@ func (s *Sequencer) State() State {
 
 // Serving reports whether the gateways should send their requests to this replica. That holds in the state Serving, and
 // in Draining for as long as the replica leads and is not handing over.
-func (s *Sequencer) Serving() bool { return s.intake != nil && s.Replica.Leading() }
+func (s *Sequencer) Serving() bool { return s.service != nil && s.Replica.Leading() }
 
 // updateCaughtUp reports whether the replica has caught up with the log, and notes when it first did.
 func (s *Sequencer) updateCaughtUp() bool {
@@ -114,46 +123,34 @@ func (s *Sequencer) updateLeadership() {
 }
 
 func (s *Sequencer) startLeading() {
-	env, term := s.environment, s.Replica.Term()
-	leader := &leadership{term: term}
-	leader.sharer = &workSharer{
-		environment: env, load: s.load,
-		deliverers: deliverers{environment: env, streams: s.streams, term: term, nodes: map[string]*deliveryWatch{}},
-		checks:     sharedChecks{environment: env, term: term, restUntil: map[string]time.Time{}},
-	}
-	leader.proposer = &proposer{
-		environment: env, keeper: s.keeper, settlement: s.settlement, windows: s.windows, pause: &s.pause,
-		sharer: leader.sharer, accountedUntil: s.now,
-	}
-	leader.permits = &permits{
-		environment: env, permitGiver: s.permitGiver,
-		term: term, given: map[string]uint64{}, earlier: map[string]uint64{},
-	}
-	leader.decider = &decider{
-		environment: env, keeper: s.keeper, chains: s.chains, settlement: s.settlement, windows: s.windows,
-		announcer: s.announcer, counters: &s.counters,
-		proposer: leader.proposer, permits: leader.permits,
-		term: term,
-	}
+	replica, tuning, host := s.Replica, &s.network.Tuning, s.host
+	leader := &leadership{term: replica.Term()}
+	leader.sharer = order.NewSharer(replica, s.load, host)
+	leader.proposer = order.NewProposer(
+		s.now, replica, s.book, s.network, s.settlement, s.chains, s.windows, &s.pause, leader.sharer, host.Proposing)
+	leader.permits = order.NewPermits(replica, s.permitGiver, host, s.otherSequencers)
+	leader.decider = order.NewDecider(s.keeper, tuning, s.chains, s.settlement, s.windows, s.announcer,
+		leader.sharer, leader.proposer, leader.permits, host.Wake, s.counters.countPlacedAnew)
+	leader.deliverers = deliver.NewDeliverers(s.streams, tuning, host, s.otherSequencers)
 	s.leadership = leader
-	leader.proposer.allowForLinks()
-	leader.permits.send() // The answers say how far earlier leaders can have decided.
-	s.streams.startLeading()
+	leader.proposer.AllowForLinks()
+	leader.permits.AskForEarlier()
+	s.streams.StartLeading(s.now)
 }
 
 func (s *Sequencer) stopLeading() {
 	leader := s.leadership
-	leader.decider.finish()
-	s.streams.streamNewLegs(s.outbox.hasNewReplies())
-	s.streams.stopLeading()
+	leader.decider.Finish()
+	s.streamNewLegs()
+	s.streams.StopLeading()
 	s.leadership = nil
-	s.announcer.resign(leader.term, leader.proposer.lastProposed)
+	s.announcer.Resign(leader.term, leader.proposer.LastProposed())
 }
 
 // updateServing starts or ends this replica's service, and sends the gateways a heartbeat if either happens.
 //
-// A leader starts to serve only when no frame of its epoch is undecided, so every such frame has a waiting
-// reply. Service may end and resume within one epoch, but the sessions end with it. The gateways then start new
+// A leader starts to serve only when no frame of its epoch is undecided, so every such frame is known to be in
+// flight. Service may end and resume within one epoch, but the sessions end with it. The gateways then start new
 // sessions, so no session continues with frames missing.
 func (s *Sequencer) updateServing() {
 	switch state := s.State(); state {
@@ -163,9 +160,9 @@ func (s *Sequencer) updateServing() {
 			s.sendGatewayHeartbeats()
 		}
 	case Serving, Draining:
-		epochEnded := s.intake.epoch != promise.Epoch(s.Replica.Term())
-		drained := state == Draining && s.keeper.undecided() == 0 && s.outbox.isEmpty()
-		if epochEnded || drained || s.witnesses.lacksPromises() {
+		epochEnded := s.service.epoch != promise.Epoch(s.Replica.Term())
+		drained := state == Draining && s.book.Undecided() == 0 && s.outbox.IsEmpty()
+		if epochEnded || drained || s.witnesses.LacksPromises(s.now) {
 			s.stopServing()
 			s.sendGatewayHeartbeats()
 		}
@@ -173,51 +170,40 @@ func (s *Sequencer) updateServing() {
 }
 
 func (s *Sequencer) isReadyToServe() bool {
-	ready := s.Replica.Leading() && (s.keeper.undecided() == 0 || s.mayServeEarly()) && s.hasFirstStatuses()
-	return ready && !s.eras.lacksOverride() && !s.witnesses.lacksPromises()
+	ready := s.Replica.Leading() && (s.book.Undecided() == 0 || s.mayServeEarly()) && s.hasFirstStatuses()
+	return ready && !s.eras.LacksOverride() && !s.witnesses.LacksPromises(s.now)
 }
 
 // mayServeEarly reports whether a new leader may take requests while its first entries are undecided, which saves two
-// round trips. The book must have decided all that earlier leaders may have, and the other inherited entries must be
-// placed anew, or about to be. An override and an import go on from what the book says, so they wait for all of the log.
+// round trips. An override and an import go on from what the book says, so they wait for all of the log.
 func (s *Sequencer) mayServeEarly() bool {
 	leader := s.leadership
-	isResolved := leader.decider.opened && (!s.keeper.holdsInherited() || leader.proposer.isPlacingAnew())
-	imports := slices.ContainsFunc(s.keeper.held, func(held *heldEntry) bool { return held.AccountsChunk != nil })
-	return isResolved && !leader.hasServed && !imports && !s.keeper.overridePending()
-}
-
-// holdsInherited reports whether the next entry to decide has the block windows of an earlier term.
-func (k *bookkeeper) holdsInherited() bool {
-	return len(k.held) > 0 && k.held[0].windowSource.at.Term < k.Replica.Term()
+	return leader.decider.HasResolvedInherited() && !leader.hasServed && !s.keeper.HoldsAccounts() && !s.book.OverridePending()
 }
 
 // hasFirstStatuses reports whether settlement has given its status, and the chains have had their chance to.
 func (s *Sequencer) hasFirstStatuses() bool {
-	doneWithChains := s.chains.allKnown(s.witnesses.silentChains) || s.now.Sub(s.caughtUpAt) > silentChainWait
-	return s.settlement.status != nil && doneWithChains
+	doneWithChains := s.chains.AllKnown(s.now, s.witnesses.SilentChains()) || s.now.Sub(s.caughtUpAt) > timing.SilentChainWait
+	return s.settlement.Status() != nil && doneWithChains
 }
 
 func (s *Sequencer) startServing() {
 	s.leadership.hasServed = true
 	epoch := promise.Epoch(s.Replica.Term())
-	s.intake = &intake{
-		environment: s.environment, keeper: s.keeper, settlement: s.settlement, eras: s.eras,
-		sessions: &s.sessions, proposer: s.leadership.proposer, decider: s.leadership.decider, load: s.load,
-		epoch:    epoch,
-		importer: importer{environment: s.environment, keeper: s.keeper},
+	queue := intake.NewQueue(&s.sessions, epoch)
+	importer := chains.NewImporter(s.book, s.chains, &s.network.Tuning, s.host)
+	filler := order.NewFiller(queue, importer, s.settlement, s.eras, s.load, s.leadership.proposer, s.leadership.decider)
+	if s.book.OverridePending() {
+		filler.BeginWithOverride(s.network.Current())
 	}
-	if s.keeper.overridePending() {
-		s.intake.beginWithOverride()
-	}
-	s.sessions.restart(epoch)
-	s.windows.setBookIsComplete(true)
-	s.logger.Info("serving", "epoch", epoch, "nextSequence", s.keeper.book.NextSequence)
+	s.service = &service{epoch: epoch, queue: queue, filler: filler, importer: importer}
+	s.windows.SetBookIsComplete(true)
+	s.logger.Info("serving", "epoch", epoch, "nextSequence", s.book.NextSequence())
 }
 
 func (s *Sequencer) stopServing() {
-	s.intake = nil
-	s.windows.setBookIsComplete(false)
+	s.service = nil
+	s.windows.SetBookIsComplete(false)
 }
 
 // PrepareToStop prepares the replica for a graceful shutdown: the replica takes no more requests, and hands over the
@@ -225,12 +211,12 @@ func (s *Sequencer) stopServing() {
 // of its entries may have to be placed anew.
 func (s *Sequencer) PrepareToStop() bool {
 	s.stopping = true
-	if s.isOverridden() {
+	if s.eras.IsOverridden() {
 		return true
 	}
-	mayStop := s.Replica.PrepareToStop() && s.outbox.isEmpty()
+	mayStop := s.Replica.PrepareToStop() && s.outbox.IsEmpty()
 	if s.leadership != nil {
-		return mayStop && s.leadership.proposer.lastProposed <= s.keeper.decided.Index
+		return mayStop && s.leadership.proposer.LastProposed() <= s.book.Decided().Index
 	}
-	return mayStop && !s.announcer.leavesEntriesUndecided()
+	return mayStop && !s.announcer.LeavesEntriesUndecided()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/cores"
+	"github.com/keelhaul/keelhaul/internal/sequencer/offer"
 )
 
 func TestALeaderThatIsShortOfCoresHandsOver(t *testing.T) {
@@ -34,16 +35,16 @@ func TestALeaderThatIsShortOfCoresHandsOver(t *testing.T) {
 				}
 				return test.others
 			}
-			for range test.lasts / processorInterval {
+			for range test.lasts / offer.ProcessorInterval {
 				leader := c.leader()
 				for _, r := range c.replicas {
 					used := min(test.needed, available(leader))
 					if r != leader {
 						used /= 4
 					}
-					r.offer.processors.add(cores.Use{Used: used, Spare: available(r) - used})
+					r.offer.AddReading(cores.Use{Used: used, Spare: available(r) - used})
 				}
-				c.run(processorInterval)
+				c.run(offer.ProcessorInterval)
 			}
 			c.run(recoveryTime)
 			if test.handsOver {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/sequencer/order"
 )
 
 func TestPermitsFollowTheListOfSequencers(t *testing.T) {
@@ -16,18 +17,18 @@ func TestPermitsFollowTheListOfSequencers(t *testing.T) {
 		t.Fatal(refusal)
 	}
 	c.run(100 * time.Millisecond)
-	p := leader.leadership.permits
-	for _, name := range leader.Replica.List().Voters {
-		p.earlier[name] = 0
+	p, term := order.NewPermits(leader.Replica, leader.permitGiver, leader, leader.otherSequencers), leader.Replica.Term()
+	for _, r := range c.replicas {
+		p.Keep(r.name, &protocol.Permit{Term: term, Incarnation: r.Replica.Trust().Incarnation})
 	}
-	if bound, known := p.permittedEarlier(); !known || bound == 0 || bound != leader.Replica.List().Since.Index {
+	if bound, known := p.PermittedEarlier(); !known || bound == 0 || bound != leader.Replica.List().Since.Index {
 		t.Errorf("a leader with an earlier list is taken to have decided nothing after entry %d", bound)
 	}
 	const far = 1 << 20
 	for _, r := range []*replica{leader, removed} {
-		p.keep(r.name, &protocol.Permit{Term: p.term, Index: far, Incarnation: r.Replica.Trust().Incarnation})
+		p.Keep(r.name, &protocol.Permit{Term: term, Index: far, Incarnation: r.Replica.Trust().Incarnation})
 	}
-	if p.cover(far) {
+	if p.Cover(far) {
 		t.Error("the permit of a removed sequencer counts")
 	}
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 )
 
 func TestALateReportEndsNoHoldForARestartingChain(t *testing.T) {
@@ -31,7 +33,7 @@ func TestALateReportEndsNoHoldForARestartingChain(t *testing.T) {
 		t.Error("the gateways are told to send the requests of a chain that is down")
 	}
 	c.loses = nil
-	c.run(2 * heartbeatInterval)
+	c.run(2 * timing.HeartbeatInterval)
 	if slot := leader.openSlot(0); slot.Restarting || !slot.Accepting {
 		t.Errorf("the chain is back, but its slot is %+v", slot)
 	}
@@ -48,14 +50,14 @@ func TestALeaderBlamesNoChainForItsOwnPause(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
 			c.propose()
-			c.run(heartbeatInterval)
+			c.run(timing.HeartbeatInterval)
 			c.now = c.now.Add(400 * time.Millisecond)
 			answersAt := c.now.Add(story.silence)
 			c.loses = func(sent envelope) bool {
 				return sent.from == c.network.Genesis.Chains[story.chain].Name && c.now.Before(answersAt)
 			}
 			c.submitOn(0, 1)
-			c.run(c.network.Tuning.LagLimit + 2*heartbeatInterval) // The reply waits for the next Pong.
+			c.run(c.network.Tuning.LagLimit + 2*timing.HeartbeatInterval) // The reply waits for the next Pong.
 			if blocks := c.promisedBlocks(); len(blocks) != 2 {
 				t.Errorf("the promised blocks are %v", blocks)
 			}
@@ -75,12 +77,13 @@ func TestTheBookLearnsOfARestartBeforeTheUpgradeIsFinished(t *testing.T) {
 	c.run(150 * time.Millisecond)
 	isDown = true
 	c.run(500 * time.Millisecond)
-	if len(leader.leadership.proposer.newEntry().Restarting) != 1 {
+	if len(leader.leadership.proposer.NewEntry(leader.now).Restarting) != 1 {
 		t.Fatal("under release 5, an entry does not name the restarting chain")
 	}
-	c.network.Genesis.Release, leader.leadership.proposer.settlement.status.Release = genesis.Release4, genesis.Release4
-	leader.leadership.proposer.lastRules, leader.leadership.proposer.keeper.book.Rules = 0, 0
-	if len(leader.leadership.proposer.newEntry().Restarting) != 1 {
+	c.network.Genesis.Release, leader.settlement.Status().Release = genesis.Release4, genesis.Release4
+	leader.Book().Rules = 0
+	leader.startLeading() // The old proposer remembers the rules of its last entry.
+	if entry := leader.leadership.proposer.NewEntry(leader.now); entry.Rules != admission.Rules9 || len(entry.Restarting) != 1 {
 		t.Error("the requests that wait for a restarting chain get chain_lagging (G30)")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/settle"
 )
 
 // A fakeRecord fills in the settlement statuses of a cluster.
@@ -53,10 +54,10 @@ func TestNothingIsPromisedWhileSettlementLacksWhatWasFinal(t *testing.T) {
 		restore(r)
 		c.run(time.Second)
 		leader := c.leader()
-		if leader.chainHealth(1).Accepting || !leader.settlement.rollback.isProven {
+		if leader.chainHealth(1).Accepting || !leader.settlement.IsRolledBack() {
 			t.Errorf("settlement has lost %s, and the leader has not noticed", lost)
 		}
-		if statements := leader.keeper.book.Statements(1, statementBytes); statements != nil {
+		if statements := leader.book.Statements(1, settle.StatementBytes); statements != nil {
 			t.Errorf("settlement has lost %s, and is told to go on with %+v", lost, statements)
 		}
 		r.SettlementStatus = intact

@@ -6,34 +6,22 @@ import (
 
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/anchor"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/cores"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
-	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/platform/waiver"
+	"github.com/keelhaul/keelhaul/internal/sequencer/answer"
+	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
 	"github.com/keelhaul/keelhaul/internal/sequencer/framecopies"
+	"github.com/keelhaul/keelhaul/internal/sequencer/history"
+	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
+	"github.com/keelhaul/keelhaul/internal/sequencer/offer"
+	"github.com/keelhaul/keelhaul/internal/sequencer/witnesses"
 )
-
-// A nodeHost is the Host of a Sequencer that runs on a real node.
-type nodeHost struct {
-	*node.Node
-	*frameChecker
-	// sequencer and files are those of the latest log. An override replaces them, on the event loop.
-	sequencer *Sequencer
-	files     *storage.Files
-	anchor    *anchorWriter
-	signer    Signer
-	unsigned  chan *Reply
-	replies   replyQueues
-	repeats   *repeatQueue
-	streamer  promiseStreamer
-	stages    *stageMetrics
-	copies    framecopies.Store
-	appends   *framecopies.Sender
-}
 
 // Run runs a sequencer on n until ctx ends.
 func Run(ctx context.Context, n *node.Node) error {
@@ -41,44 +29,36 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
-	h := &nodeHost{
-		Node:         n,
-		signer:       Signer{Domain: n.Net.Genesis.Domain(), Key: key},
-		frameChecker: newFrameChecker(n),
-		stages:       newStageMetrics(n),
-		appends:      framecopies.NewSender(n.Transport),
-	}
+	h := &nodeHost{Node: n, signer: answer.Signer{Domain: n.Net.Genesis.Domain(), Key: key}, appends: framecopies.NewSender(n.Transport)}
+	h.checker = intake.NewChecker(n, h.sharingLevel)
+	h.Answerer = answer.NewAnswerer(n, &h.signer, h.postAnswer)
 	n.StoredSigner = n.Net.FollowSigner(n.Name, crypto.PubkeyToAddress(key.PublicKey))
-	if h.anchor, err = openAnchor(disk.OS, anchor.Path(n.AnchorDir, n.Net.Genesis.Hash(), n.Name), n.DataDir); err != nil {
+	if h.anchor, err = witnesses.OpenAnchor(disk.OS, anchor.Path(n.AnchorDir, n.Net.Genesis.Hash(), n.Name), n.DataDir); err != nil {
 		return err
 	}
-	if h.anchor.file.Lost {
+	if h.anchor.IsLost() {
 		n.Logger.Warn("the anchor is missing or damaged, so only other nodes can tell whether this disk went back", "dir", n.AnchorDir)
 	}
-	log, err := h.latestLog()
+	log, err := epochs.LatestLog(n.DataDir, n.Logger)
 	if err != nil {
 		return err
 	}
 	if h.sequencer, h.files, err = h.openLog(log); err != nil {
 		return err
 	}
-	h.sequencer.witnesses.resumeAnchor(h.anchor.latest)
+	h.sequencer.witnesses.ResumeAnchor(h.anchor.Latest())
 	running, stop := context.WithCancel(context.WithoutCancel(ctx)) // A node that is leaving still makes promises.
 	defer stop()
 	go func() {
-		if err := h.anchor.run(running, n.Wake); err != nil {
+		if err := h.anchor.Run(running, n.Wake); err != nil {
 			h.Fail(err)
 		}
 	}()
-	for range checkers {
-		go h.frameChecker.run(running)
-	}
-	h.startSigning(running)
-	h.repeats = newRepeatQueue(&h.signer, n.Transport)
-	for range repeatWorkers() {
-		go func() { h.Fail(h.repeats.run()) }()
-	}
-	go h.watchProcessors(ctx)
+	h.checker.Start(running)
+	h.Answerer.Start(running)
+	go offer.WatchProcessors(ctx, func(reading cores.Use) {
+		h.Post(func(time.Time) { h.sequencer.offer.AddReading(reading) })
+	})
 	n.Status = func() (bool, map[string]any) { return h.sequencer.status() }
 	n.Prepare = h.prepare
 	h.registerMetrics()
@@ -87,23 +67,17 @@ func Run(ctx context.Context, n *node.Node) error {
 	h.followReplicas()
 	n.Transport.Offer(adminTransfer, h.handleAdmin)
 	waiver.Offer(n, func() string { return h.sequencer.Replica.Leader() },
-		func(node string) { h.sequencer.witnesses.waive(node) })
-	h.offerSequenced()
-	defer h.keepSignatures()()
+		func(node string) { h.sequencer.witnesses.Waive(node) })
+	h.Streamer = history.NewStreamer(n.Transport, &h.signer)
+	defer h.KeepSignatures(n)()
 	return n.Run(ctx, h)
 }
 
-func (h *nodeHost) Send(to string, message any) { h.Transport.Post(to, message) }
-
-func (h *nodeHost) Gateways() []string { return h.Transport.Gateways() }
-
-func (h *nodeHost) Decided(raftlog.EntryID) { h.sharing.Store(int32(h.sequencer.load.level)) }
-
-// maxQueuedLegBytes bounds the legs that wait for a chain whose socket is full.
-const maxQueuedLegBytes = maxWindowBytes / 2
-
-func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) {
-	if h.Transport.QueuedBytes(chain) < maxQueuedLegBytes {
-		h.Transport.PostUnfinished(chain, legs, func() { legs.Hints = h.hints.For(legs.Txs) })
-	}
+// followReplicas lets the operator add and remove sequencers, and makes this one ask new members of settlement.
+func (h *nodeHost) followReplicas() {
+	raftlog.OfferList(h.Node, func() *raftlog.Replica { return h.sequencer.Replica })
+	h.FollowTopology(func(t *config.Topology) {
+		h.sequencer.settlement.FollowTopology(t)
+		h.sequencer.followTopology(t)
+	})
 }

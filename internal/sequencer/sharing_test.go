@@ -3,13 +3,14 @@ package sequencer
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
+	"github.com/keelhaul/keelhaul/internal/sequencer/load"
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -26,7 +27,7 @@ type busyCluster struct {
 
 func newBusyCluster(t *testing.T, names ...string) *busyCluster {
 	c := &busyCluster{cluster: newClusterOf(t, names...), isLost: func(envelope) bool { return false }}
-	c.tx = decodedTransfer(t, c.network.Genesis.Chains[0].ChainID)
+	c.tx = c.transfer(0, 0)
 	c.network.Tuning.ShareMiBPerSecond = 1e-12
 	c.loses = c.intercept
 	c.serve(150 * time.Millisecond)
@@ -57,11 +58,11 @@ func (c *busyCluster) submit(isFalse bool) {
 		tx.From = falseSender
 	}
 	frame := &protocol.Submit{Session: 1, Frame: c.frames, Epoch: promise.Epoch(leader.Replica.Term()), Requests: encodedRequest(tx)}
-	check := DeferredCheck(func(check *Check) {
+	check := intake.DeferredCheck(func(check *intake.Check) {
 		c.ownChecks++
 		check.End(!isFalse)
 	})
-	leader.Receive(c.now, "gateway", &UncheckedSubmit{Submit: frame, Check: check})
+	leader.Receive(c.now, "gateway", &intake.UncheckedSubmit{Submit: frame, Check: check})
 	c.frames++
 }
 
@@ -73,7 +74,7 @@ func (c *busyCluster) serve(d time.Duration) (gap time.Duration) {
 		replies := len(c.parts)
 		c.submit(false)
 		c.step()
-		if gap = max(gap, c.now.Sub(repliedAt)); len(c.parts) > replies && len(c.parts[len(c.parts)-1].awaited) == 0 {
+		if gap = max(gap, c.now.Sub(repliedAt)); len(c.parts) > replies && c.parts[len(c.parts)-1].Undelivered.IsEmpty() {
 			repliedAt = c.now
 		}
 		c.receipts += len(c.promisedBlocks())
@@ -99,7 +100,7 @@ func TestUnderHeavyLoadFollowersDeliverAndCheck(t *testing.T) {
 		}
 
 		c.network.Tuning.ShareMiBPerSecond = 1
-		c.leader().load.neededAt = time.Time{}
+		*c.leader().load = *load.NewMeter(c.network) // It would otherwise keep its level for seconds.
 		if gap := c.serve(50 * time.Millisecond); gap > 5*clusterStep {
 			t.Errorf("the end of the sharing left a gap of %v", gap)
 		}
@@ -138,7 +139,7 @@ func TestAFollowerThatFailsAtItsShareDelaysReceiptsOnlyBriefly(t *testing.T) {
 					c := newBusyCluster(t, names...)
 					leader := c.leader()
 					term := leader.Replica.Term()
-					fault.begin(c, c.named(leader.leadership.sharer.followers[place]))
+					fault.begin(c, c.named(leader.leadership.sharer.Followers()[place]))
 					gap := c.serve(350 * ms)
 					if t.Log("the longest gap is", gap); gap > fault.maxGap {
 						t.Errorf("that is over %v", fault.maxGap)
@@ -164,66 +165,13 @@ func TestNoFollowerVouchesForAFalseFrame(t *testing.T) {
 	for turn := range time.Duration(2) {
 		c := newBusyCluster(t, threeAndFive[0]...)
 		c.serve(turn * clusterStep)
-		c.run(heartbeatInterval)
+		c.run(timing.HeartbeatInterval)
 		honest := promise.Sequence(c.frames)
 		c.submit(true)
 		if c.run(5 * clusterStep); c.ownChecks > 0 {
 			t.Error("the leader has not left the check to a follower")
 		}
-		c.run(slowHeartbeatInterval)
+		c.run(timing.SlowHeartbeatInterval)
 		c.expectPromiseCount(honest)
-	}
-}
-
-func TestTheWindowAndTheSharingFollowTheLoad(t *testing.T) {
-	c := newCluster(t)
-	l := &loadMeter{environment: &environment{network: c.network}}
-	var roundTrip time.Duration
-	offer := func(requestsPerSecond int, d time.Duration) {
-		for range d / (5 * time.Millisecond) {
-			l.now = l.now.Add(5 * time.Millisecond)
-			l.recentBytes += float64(700 * requestsPerSecond / 200)
-			l.watchLinks(roundTrip)
-			l.tick()
-		}
-	}
-	for _, step := range []struct {
-		rate  int
-		lasts time.Duration
-		want  sharingLevel
-	}{
-		{40_000, 5 * time.Second, sharesNothing},
-		{80_000, 5 * time.Second, sharesNothing},
-		{100_000, 2 * time.Second, sharesWork},
-		{80_000, 5 * time.Second, sharesWork},
-		{300_000, time.Second, sharesWork},
-		{0, time.Second, sharesWork},
-		{100_000, 5 * time.Second, sharesWork},
-		{40_000, 5 * time.Second, sharesNothing},
-	} {
-		if offer(step.rate, step.lasts); l.level != step.want {
-			t.Errorf("after %d requests a second for %v the level is %d, want %d", step.rate, step.lasts, l.level, step.want)
-		}
-	}
-	roundTrip = 2 * fullLinkRoundTrip
-	if offer(40_000, 2*fullLinkTime); l.level != sharesNothing {
-		t.Error("one busy host was taken for full links")
-	}
-	c.network.Nodes = append(slices.Clip(c.network.Nodes), config.Node{Role: config.Sequencer, HTTP: "192.0.2.1:8545"})
-	if offer(40_000, 2*fullLinkTime); l.level != sharesWork {
-		t.Error("full links have not started the sharing")
-	}
-	roundTrip = 0
-	if offer(50_000, 3*linkRateLife); l.level != sharesWork {
-		t.Error("the sharing has ended while the load would fill the links")
-	}
-	if offer(40_000, 2*linkRateLife); l.level != sharesNothing {
-		t.Error("the sharing goes on although it gains nothing")
-	}
-	if !l.fillsWindow(1, minWindowBytes) || !l.fillsWindow(minWindowEntries, 1) {
-		t.Error("a light load has widened the window")
-	}
-	if offer(300_000, 3*time.Second); l.fillsWindow(2*minWindowEntries, 2*minWindowBytes) {
-		t.Error("a surge has not doubled the window")
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 )
 
 // servesWithAnOldFile takes every sequencer back by one promise, to a network.toml that lacks the promise's chain.
@@ -14,7 +15,7 @@ func servesWithAnOldFile(t *testing.T, gatewayKnows, hasFinalBlock bool) bool {
 	c := newCluster(t)
 	c.propose()
 	c.run(200 * time.Millisecond)
-	anchor := c.leader().witnesses.anchor
+	anchor := c.leader().witnesses.Anchor()
 	var backups []replica
 	for _, r := range c.replicas {
 		backups = append(backups, replica{hardState: r.hardState, log: slices.Clone(r.log)})
@@ -25,7 +26,7 @@ func servesWithAnOldFile(t *testing.T, gatewayKnows, hasFinalBlock bool) bool {
 	for i, r := range c.replicas {
 		r.hardState, r.log = backups[i].hardState, backups[i].log
 		c.start(r)
-		r.witnesses.resumeAnchor(anchor)
+		r.witnesses.ResumeAnchor(anchor)
 	}
 	if c.inFlight = nil; !gatewayKnows {
 		c.restartGateway()
@@ -58,7 +59,7 @@ func TestAGatewayThatStartedWhileASequencerWasDownVouchesForTheLog(t *testing.T)
 	}
 	c.inFlight = nil
 	c.loses = func(e envelope) bool { return e.to == "quay" }
-	if c.run(silentChainWait + 2*time.Second); !c.serves() {
+	if c.run(timing.SilentChainWait + 2*time.Second); !c.serves() {
 		t.Error("one silent chain keeps the sequencers down")
 	}
 }

@@ -9,13 +9,13 @@ import (
 func TestAQuestionAheadOfSettlementsLogGetsNoJump(t *testing.T) {
 	c := newCluster(t)
 	for _, r := range c.replicas {
-		r.keeper.book.Fence = 1000
+		r.Book().Fence = 1000
 		c.inFlight = nil
-		r.settlement.sendStatements("settlement", &protocol.WantStatements{From: 5, IsAhead: true})
+		r.settlement.SendStatements("settlement", &protocol.WantStatements{From: 5, IsAhead: true})
 		if len(c.inFlight) > 0 {
 			t.Errorf("%s answered %+v", r.name, c.inFlight[0].message)
 		}
-		r.settlement.sendStatements("settlement", &protocol.WantStatements{From: 5})
+		r.settlement.SendStatements("settlement", &protocol.WantStatements{From: 5})
 		answer := c.inFlight[0].message.(*protocol.Statements)
 		if !answer.Jump || answer.First != 1000 || answer.FromLeader != (r == c.leader()) {
 			t.Errorf("%s answered %+v", r.name, answer)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
-	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
@@ -14,10 +13,7 @@ import (
 
 // submitWith gives the leader its first frame, which has a transfer on the first chain with the options of r.
 func (c *cluster) submitWith(r protocol.Request) {
-	tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(c.network.Genesis.Chains[0].ChainID, 0)))
-	if err != nil {
-		c.t.Fatal(err)
-	}
+	tx := c.transfer(0, 0)
 	r.Txs, r.MaxBlocksAhead, r.MayWait = []ethtx.Tx{tx}, max(r.MaxBlocksAhead, 1), true
 	leader := c.leader()
 	leader.Receive(c.now, "gateway", &protocol.Submit{
@@ -30,15 +26,20 @@ func (c *cluster) submitWith(r protocol.Request) {
 func (c *cluster) lastDecision() (decision admission.Decision) {
 	for _, o := range c.outputs {
 		if o.reply != nil {
-			decision = o.reply.Decisions.List[0]
+			decision = o.reply.Draft.Decisions.List[0]
 		}
 	}
 	return decision
 }
 
+func (r *replica) hasProposedReview() bool {
+	entry, err := admission.DecodeEntry(r.lastProposal)
+	return err == nil && entry.ReviewsWaiting
+}
+
 // openNextBlock runs the cluster until a block of the first chain has just opened.
 func (c *cluster) openNextBlock() promise.BlockNumber {
-	closing := c.leader().windows.blockWindow(0, 0).First
+	closing := c.leader().window(0).First
 	c.runUntil(c.seal(closing).Add(-300 * time.Millisecond))
 	return closing + 1
 }
@@ -62,7 +63,7 @@ func TestAWaitThatEndsInAStallGetsNoBlockThatHasClosedSince(t *testing.T) {
 	c.submitWith(protocol.Request{MaxBlocksAhead: 2, Blocks: []protocol.BlockRange{{ChainID: c.network.Genesis.Chains[0].ChainID, Min: first}}})
 	// The stall begins once the entry that would end the wait has been proposed.
 	for leader := c.leader(); !c.stalled; c.step() {
-		c.stalled = leader.intake.reviewedAt.Equal(c.now) && leader.windows.blockWindow(0, 0).First == first
+		c.stalled = leader.proposedAt.Equal(c.now) && leader.window(0).First == first && leader.hasProposedReview()
 	}
 	c.runUntil(c.seal(first))
 	c.stalled = false

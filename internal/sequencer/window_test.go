@@ -4,9 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/sequencer/chains"
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func TestNoBlockIsOpenBeforeTheGenesisTime(t *testing.T) {
@@ -35,12 +39,12 @@ func TestNoChainIsAcceptingWhileTheLogStalls(t *testing.T) {
 		AskedMs: uint64(r.now.UnixMilli()),
 		Height:  1,
 		Escrow:  genesis.Ether(1),
-		Chains:  make([]protocol.ChainFinality, len(r.chains.links)),
+		Chains:  make([]protocol.ChainFinality, r.chains.Count()),
 	})
 	r.run(time.Second)
 	r.submit("a", 1, 1, 0, 1)
-	for range 2 * maxExtraMargin / heartbeatInterval {
-		r.now = r.now.Add(heartbeatInterval)
+	for range 2 * chains.MaxExtraMargin / timing.HeartbeatInterval {
+		r.now = r.now.Add(timing.HeartbeatInterval)
 		r.Tick(r.now)
 		r.answerPings()
 		r.Flush(r.now) // The disk finishes no write.
@@ -57,9 +61,8 @@ func TestNoChainIsAcceptingWhileTheLogStalls(t *testing.T) {
 
 func TestAWindowSaysNothingOfTheBlocksThatTheChainHasForgotten(t *testing.T) {
 	r := newRig(t)
-	r.answerPings()
-	r.chains.links[0].nodes[0].lastPong.Forgotten = 7
-	if after := r.windows.blockWindow(0, 0).HeldAfter; after != 7 {
+	r.Receive(r.now, "ferrow", &protocol.Pong{ID: r.host.lastPing["ferrow"], ChainMs: uint64(r.now.UnixMilli()), Forgotten: 7})
+	if after := r.window(0).HeldAfter; after != 7 {
 		t.Fatalf("the blocks after %d count as unacknowledged, though the chain reports only on those after 7", after)
 	}
 }
@@ -70,13 +73,13 @@ func TestNoBlockIsOpenWhileAChainHasSealedAheadOfItsClock(t *testing.T) {
 	sealed := r.network.Genesis.BlockAt(0, r.now.Add(step).UnixMilli())
 	answer := func() {
 		r.Receive(r.now, "ferrow", &protocol.Pong{
-			ID: r.chains.links[0].nodes[0].nextPing - 1, ChainMs: uint64(r.now.UnixMilli()), Sealed: sealed,
+			ID: r.host.lastPing["ferrow"], ChainMs: uint64(r.now.UnixMilli()), Sealed: sealed,
 		})
 	}
 	answer()
 	r.expectWindow(t, "after the chain's clock was set back", false, false)
 	r.run(step)
-	r.settlement.status.Chains[0].Final = sealed
+	r.settlement.Status().Chains[0].Final = sealed
 	answer()
 	r.expectWindow(t, "once the clock has reached the sealed blocks", true, true)
 }
@@ -85,10 +88,10 @@ func TestNoBlockIsOpenWhileAChainHasSealedAheadOfItsClock(t *testing.T) {
 func TestNoBlockIsOpenWhileTheBookHasClosedBlocksAheadOfTheChainsClock(t *testing.T) {
 	r := newRig(t)
 	r.Receive(r.now, "ferrow", &protocol.Pong{
-		ID: r.chains.links[0].nodes[0].nextPing - 1, ChainMs: uint64(r.now.Add(10 * time.Second).UnixMilli()),
+		ID: r.host.lastPing["ferrow"], ChainMs: uint64(r.now.Add(10 * time.Second).UnixMilli()),
 	})
 	r.submit("a", 1, 1, 0, 1)
-	r.run(4 * heartbeatInterval)
+	r.run(4 * timing.HeartbeatInterval)
 	r.answerPings()
 	r.expectWindow(t, "after the chain's clock was set back", false, false)
 	r.run(8 * time.Second)
@@ -124,8 +127,8 @@ func TestALegThatMissedItsBlockStopsItsSenderAfterAStallOfAnyLength(t *testing.T
 		c.stalled = false
 		c.run(time.Second)
 		reply := c.parts[len(c.parts)-1]
-		if got := reply.Decisions.List[0].Refusal; reply.Submit.Frame != 1 || got != want {
-			t.Errorf("with %d legs in the block, frame %d got %v, want %v", included, reply.Submit.Frame, got, want)
+		if got := reply.Draft.Decisions.List[0].Refusal; reply.Draft.Submit.Frame != 1 || got != want {
+			t.Errorf("with %d legs in the block, frame %d got %v, want %v", included, reply.Draft.Submit.Frame, got, want)
 		}
 	}
 }
@@ -146,8 +149,8 @@ func TestALateLegWhoseBlockWaitsForItDoesNotStopItsSender(t *testing.T) {
 	c.propose()
 	c.run(200 * time.Millisecond)
 	reply := c.parts[len(c.parts)-1]
-	if got := reply.Decisions.List[0].Refusal; reply.Submit.Frame != 1 || got != refusal.None {
-		t.Errorf("frame %d got %v", reply.Submit.Frame, got)
+	if got := reply.Draft.Decisions.List[0].Refusal; reply.Draft.Submit.Frame != 1 || got != refusal.None {
+		t.Errorf("frame %d got %v", reply.Draft.Submit.Frame, got)
 	}
 }
 
@@ -166,7 +169,7 @@ func TestHeldRequestsAreNotPromisedAgainstEscrowThatLeftDuringAStall(t *testing.
 	c.run(24 * time.Second)
 	c.stalled = false
 	c.run(time.Second)
-	if got := c.parts[0].Decisions.List[0].Refusal; got != refusal.Unavailable {
+	if got := c.parts[0].Draft.Decisions.List[0].Refusal; got != refusal.Unavailable {
 		t.Errorf("with an empty escrow, the held request got the refusal %q", got)
 	}
 }
@@ -179,14 +182,14 @@ func TestADeadlineAllowsForTheTimeThatAStatusWasOnItsWay(t *testing.T) {
 	}
 	c.run(11 * time.Second)
 	asker := c.leader()
-	before := asker.windows.blockWindow(0, 0).SealHeight
-	late := *asker.settlement.status
+	before := asker.window(0).SealHeight
+	late := *asker.settlement.Status()
 	late.Height++
-	late.AskedMs = uint64(asker.settlement.statusAt.Add(time.Second).UnixMilli())
+	late.AskedMs = uint64(asker.settlement.StatusAt().Add(time.Second).UnixMilli())
 	asker.Receive(c.now, "settlement", &late)
 	c.step()
 	for _, r := range c.replicas {
-		if got := r.windows.blockWindow(0, 0).SealHeight; got+1 < before || got > before+1 {
+		if got := r.window(0).SealHeight; got+1 < before || got > before+1 {
 			t.Errorf("%s expects the seal at height %d, want about %d", r.name, got, before)
 		}
 	}
@@ -197,14 +200,168 @@ func TestAChainWhoseBlocksWaitForTheLogStaysHealthy(t *testing.T) {
 	leader := c.leader()
 	c.loses = func(sent envelope) bool {
 		if status, isStatus := sent.message.(*protocol.SettlementStatus); isStatus {
-			status.Chains[0].Final = min(c.network.Genesis.BlockAt(0, c.now.UnixMilli()), leader.keeper.book.FirstOpen(0)-1)
+			status.Chains[0].Final = min(c.network.Genesis.BlockAt(0, c.now.UnixMilli()), leader.book.FirstOpen(0)-1)
 		}
 		return false
 	}
 	c.stalled = true
 	c.propose()
 	c.run(6 * time.Second)
-	if window := leader.windows.blockWindow(0, 0); !window.Healthy {
+	if window := leader.window(0); !window.Healthy {
 		t.Errorf("the block window is %+v", window)
+	}
+}
+
+// The chain pulls from the follower, and so answers its pings at once, however late the follower's log arrives.
+func TestAFollowerThatTrailsCannotMakeAChainLookQuick(t *testing.T) {
+	const delayMs = 2
+	for _, c := range []struct {
+		trails time.Duration
+		open   bool
+	}{{0, true}, {100 * time.Millisecond, true}, {600 * time.Millisecond, false}} {
+		r := newRig(t)
+		reached := r.book.NextSequence()
+		for range c.trails / timing.HeartbeatInterval {
+			r.Book().NextSequence++
+			r.run(timing.HeartbeatInterval)
+		}
+		r.now = r.now.Add(timing.HeartbeatInterval) // The lag counts from the first heartbeat that saw the book move on.
+		chainMs := uint64(r.now.UnixMilli())
+		r.Receive(r.now, "follower", &protocol.ChainStatusReport{
+			Next:   reached,
+			Chains: []protocol.ChainStatus{{Known: true, DelayMs: delayMs, ArrivalMs: chainMs + delayMs}},
+		})
+
+		want := delayMs + timing.Millis(c.trails)
+		if got := r.chains.Status(r.now, 0); got.DelayMs != want || got.ArrivalMs != chainMs+want {
+			t.Errorf("%v behind: the delay is %d ms and legs arrive in %d; want %d",
+				c.trails, got.DelayMs, got.ArrivalMs-chainMs, want)
+		}
+		if open := r.window(0).First > 0; open != c.open {
+			t.Errorf("%v behind: the chain gets promises: %t", c.trails, open)
+		}
+	}
+}
+
+func TestAChainSellsLargePenaltiesOnlyWhileNobodyCanSeeTrouble(t *testing.T) {
+	r := newRig(t)
+	r.answerPings()
+	r.expectWindow(t, "after an answer", true, true)
+	r.run(100 * time.Millisecond)
+	r.expectWindow(t, "after 100 ms of silence", true, false)
+
+	r.answerPings()
+	r.Receive(r.now, "ferrow", &protocol.Disconnected{})
+	r.expectWindow(t, "once its connection has closed", false, false)
+	r.run(timing.HeartbeatInterval)
+	r.Receive(r.now, "follower", &protocol.ChainStatusReport{
+		Next:   1,
+		Chains: []protocol.ChainStatus{{Known: true, ArrivalMs: uint64(r.now.UnixMilli())}},
+	})
+	r.expectWindow(t, "once a follower has heard from it since", true, true)
+
+	firstSeal := time.UnixMilli(r.network.Genesis.SealMs(0, 1))
+	r.run(firstSeal.Add(2 * time.Second).Sub(r.now))
+	r.answerPings()
+	r.expectWindow(t, "when a block has waited 2 s for finality", true, true)
+	r.run(timing.HeartbeatInterval)
+	r.answerPings()
+	r.expectWindow(t, "when it has waited longer", true, false)
+}
+
+func TestAResetOfTheLeadersLinkAloneClosesNoChain(t *testing.T) {
+	r := newRig(t)
+	r.answerPings()
+	r.Receive(r.now, "follower", &protocol.ChainStatusReport{
+		Next:   1,
+		Chains: []protocol.ChainStatus{{Known: true, ArrivalMs: uint64(r.now.UnixMilli())}},
+	})
+	r.expectWindow(t, "before the reset", true, true)
+	r.Receive(r.now, "ferrow", &protocol.Disconnected{})
+	r.expectWindow(t, "after the reset", true, true)
+	r.Receive(r.now, "follower", &protocol.ChainStatusReport{
+		Next:   1,
+		Chains: []protocol.ChainStatus{{Known: true, ArrivalMs: uint64(r.now.UnixMilli()), Disconnected: true}},
+	})
+	r.expectWindow(t, "once the follower's connection has closed too", false, false)
+}
+
+func TestABurstClosesTheBlockEarlier(t *testing.T) {
+	r := newRig(t)
+	r.network.Tuning.ChainLegsPerSecond = 1
+	r.Receive(r.now, "settlement", &protocol.SettlementStatus{
+		AskedMs: uint64(r.now.UnixMilli()),
+		Height:  1,
+		Escrow:  genesis.Ether(1),
+		Chains:  make([]protocol.ChainFinality, r.chains.Count()),
+	})
+	r.answerPings()
+	open := r.window(0).First
+
+	var frame []byte
+	for nonce := range uint64(2) {
+		tx := transferOn(t, r.network, 0, nonce)
+		frame = protocol.AppendRequest(frame, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 1})
+	}
+	r.Receive(r.now, "a", &protocol.Submit{
+		Incarnation: 1,
+		Session:     1,
+		Epoch:       promise.Epoch(r.Replica.Term()),
+		Requests:    frame,
+	})
+	r.run(2 * timing.HeartbeatInterval)
+	if window := r.window(0); window.First != open+1 || window.Healthy {
+		t.Fatalf("with a slot's work unacknowledged, the block window is %+v; block %d was open", window, open)
+	}
+	r.answerPings(protocol.Cursor{Block: open, Next: 2})
+	if window := r.window(0); window.First != open || !window.Healthy {
+		t.Fatalf("with every leg acknowledged, the block window is %+v; block %d was open", window, open)
+	}
+}
+
+func TestNothingIsSoldWhileSettlementMakesBlocksWithoutTheStatements(t *testing.T) {
+	r := newRig(t)
+	var height uint64
+	endBlocks := func(count uint64, accepted promise.Sequence) {
+		for range count {
+			height++
+			r.Receive(r.now, "settlement", &protocol.SettlementStatus{
+				AskedMs: uint64(r.now.UnixMilli()),
+				Height:  height, Accepted: accepted,
+				Escrow: genesis.Ether(1), Chains: make([]protocol.ChainFinality, r.chains.Count()),
+			})
+		}
+		r.answerPings()
+	}
+	grace := r.network.Genesis.GraceBlocks
+	endBlocks(grace, 0)
+	tx := transferOn(t, r.network, 0, 0)
+	frame := protocol.AppendRequest(nil, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 1})
+	r.Receive(r.now, "a", &protocol.Submit{Incarnation: 1, Session: 1, Epoch: r.service.epoch, Requests: frame})
+	r.run(4 * timing.HeartbeatInterval)
+
+	for _, step := range []struct {
+		blocks    uint64
+		accepted  promise.Sequence
+		accepting bool
+	}{{grace / 2, 0, true}, {2, 0, false}, {1, 1, true}, {grace, 1, true}} {
+		endBlocks(step.blocks, step.accepted)
+		if got := r.openSlot(0).Accepting; got != step.accepting {
+			t.Fatalf("at height %d, with %d statements accepted, requests are taken: %t", height, step.accepted, got)
+		}
+	}
+}
+
+func TestASlotSaysWhenACutOffThatJumpedClosedItsBlock(t *testing.T) {
+	r := newRig(t)
+	r.answerPings()
+	if slot := r.openSlot(0); slot.OpenSinceMs > slot.TimeMs {
+		t.Fatalf("the block opens in the future: %+v", slot)
+	}
+	r.run(10 * time.Millisecond)
+	jumpedMs := uint64(r.now.UnixMilli())
+	// With that commit margin, blocks close a slot earlier.
+	if got := r.windows.OpenSlot(r.now, 0, chains.MaxExtraMargin, false).OpenSinceMs; got != jumpedMs {
+		t.Errorf("the block is open since %d, want %d", got, jumpedMs)
 	}
 }

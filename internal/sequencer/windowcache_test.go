@@ -6,24 +6,26 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/chains"
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 )
 
 func TestEntriesCarryFewWindowsAndMissNoCutoff(t *testing.T) {
 	c := newCluster(t)
 	c.run(100 * time.Millisecond)
 	chooser := c.leader().windows
-	var cache windowCache
-	cache.update(chooser, 0)
+	var cache chains.WindowCache
+	cache.Update(c.now, chooser, 0)
 	updates, changes := 0, 0
 	for end := c.seal(c.network.Genesis.BlockAt(0, c.now.UnixMilli()) + 2); c.now.Before(end); c.step() {
-		updates, changes = updates+1, changes+len(cache.update(chooser, 0))
-		for chain := range cache.windows {
-			if fresh, kept := chooser.blockWindow(chain, 0), cache.windows[chain]; fresh.First != kept.First || fresh.Due != kept.Due {
+		updates, changes = updates+1, changes+len(cache.Update(c.now, chooser, 0))
+		for chain := range cache.Windows() {
+			if fresh, kept := chooser.BlockWindow(c.now, chain, 0), cache.Windows()[chain]; fresh.First != kept.First || fresh.Due != kept.Due {
 				t.Fatalf("chain %d has the window %+v, and should have %+v", chain, kept, fresh)
 			}
 		}
 	}
-	if all := updates * len(cache.windows); changes == 0 || changes > all/20 {
+	if all := updates * len(cache.Windows()); changes == 0 || changes > all/20 {
 		t.Errorf("%d of %d windows were logged", changes, all)
 	}
 }
@@ -45,11 +47,11 @@ func TestAChainThatLiesPutsNothingLargeOrLastingIntoTheLog(t *testing.T) {
 		c.run(500 * time.Millisecond)
 		c.propose()
 		c.run(100 * time.Millisecond)
-		window := leader.windows.blockWindow(1, 0)
-		if window.First != 0 || len(window.Held) > 0 || leader.keeper.book.FirstOpen(1) > leader.settlement.lastOpenable(1)+1 {
-			t.Errorf("%s: the window is %+v, and the first open block %d", name, window, leader.keeper.book.FirstOpen(1))
+		window := leader.window(1)
+		if window.First != 0 || len(window.Held) > 0 || leader.book.FirstOpen(1) > leader.settlement.LastOpenable(1)+1 {
+			t.Errorf("%s: the window is %+v, and the first open block %d", name, window, leader.book.FirstOpen(1))
 		}
-		if leader.keeper.book.NextSequence != 2 {
+		if leader.book.NextSequence() != 2 {
 			t.Errorf("%s: another chain got no promise", name)
 		}
 	}
@@ -68,11 +70,11 @@ func TestAFollowerPingsAnIdleChainLessOften(t *testing.T) {
 	}
 	for range 500 {
 		c.step()
-		if delay := follower.chains.links[3].ownStatus(c.now).DelayMs; delay > millis(2*clusterStep) {
+		if delay := follower.chains.OwnStatus(c.now, 3).DelayMs; delay > timing.Millis(2*clusterStep) {
 			t.Fatalf("the idle chain has a delay of %d ms", delay)
 		}
 	}
-	if busy, idle := pings["ferrow"], pings["quay"]; idle == 0 || idle > busy/idlePingRounds+1 {
+	if busy, idle := pings["ferrow"], pings["quay"]; idle == 0 || idle > busy/chains.IdlePingRounds+1 {
 		t.Errorf("the chain with a leg got %d pings, and an idle one %d", busy, idle)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
+	"github.com/keelhaul/keelhaul/internal/sequencer/witnesses"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
@@ -22,7 +24,7 @@ func TestRolledBackSequencersPassOverNoSilentChain(t *testing.T) {
 		c := newCluster(t)
 		c.propose()
 		c.run(200 * time.Millisecond)
-		anchor := c.leader().witnesses.anchor
+		anchor := c.leader().witnesses.Anchor()
 		var backups []replica
 		for _, r := range c.replicas {
 			backups = append(backups, replica{hardState: r.hardState, log: slices.Clone(r.log)})
@@ -35,7 +37,7 @@ func TestRolledBackSequencersPassOverNoSilentChain(t *testing.T) {
 		for i, r := range c.replicas {
 			r.hardState, r.log = backups[i].hardState, backups[i].log
 			c.start(r)
-			r.witnesses.resumeAnchor(anchor)
+			r.witnesses.ResumeAnchor(anchor)
 		}
 		if c.inFlight = nil; gateway == "has restarted" {
 			c.restartGateway()
@@ -65,11 +67,11 @@ func TestBadChainsKeepRestartedSequencersDownOnlyWithoutTheGatewaysOrAWaiver(t *
 		c := newCluster(t)
 		c.propose()
 		c.run(100 * time.Millisecond)
-		last := c.leader().witnesses.anchor
+		last := c.leader().witnesses.Anchor()
 		for i, r := range c.replicas {
 			c.start(r)
 			if i < test.anchors {
-				r.witnesses.resumeAnchor(last)
+				r.witnesses.ResumeAnchor(last)
 			}
 		}
 		if c.inFlight = nil; test.restartsGateway {
@@ -82,15 +84,15 @@ func TestBadChainsKeepRestartedSequencersDownOnlyWithoutTheGatewaysOrAWaiver(t *
 			}
 			return slices.Contains(test.silent, e.to)
 		}
-		c.run(silentChainWait + 700*time.Millisecond)
+		c.run(timing.SilentChainWait + 700*time.Millisecond)
 		if test.restartsGateway {
 			if c.run(2 * time.Second); c.serves() {
 				t.Fatalf("%+v: a replica serves, although a chain may know a signed promise", test)
 			}
 			for _, r := range c.replicas {
-				r.witnesses.waive("quay")
+				r.witnesses.Waive("quay")
 			}
-			c.run(silentChainWait + 700*time.Millisecond)
+			c.run(timing.SilentChainWait + 700*time.Millisecond)
 		}
 		if !c.serves() {
 			t.Fatalf("%+v: no replica serves", test)
@@ -98,7 +100,7 @@ func TestBadChainsKeepRestartedSequencersDownOnlyWithoutTheGatewaysOrAWaiver(t *
 		c.frames = 0
 		c.proposeOn(1, 0)
 		c.run(100 * time.Millisecond)
-		if next := c.leader().keeper.book.NextSequence; next != last.Sequence+2 {
+		if next := c.leader().book.NextSequence(); next != last.Sequence+2 {
 			t.Errorf("%+v: a healthy chain got no promise", test)
 		}
 	}
@@ -133,7 +135,9 @@ func TestOneChainsVoucherKeepsRolledBackSequencersDownUnlessItIsForged(t *testin
 		"a raised sequence": func(v *protocol.Voucher) { v.Sequence++ },
 		"a raised basis":    func(v *protocol.Voucher) { v.Basis.Index++ },
 		"no tag":            func(v *protocol.Voucher) { v.Tag = nil },
-		"the chain's key":   func(v *protocol.Voucher) { v.Tag = newVoucherKey(common.Hash{9}).tag(v.Sequence, v.Basis) },
+		"the chain's key": func(v *protocol.Voucher) {
+			v.Tag = new(witnesses.NewVoucherKey(common.Hash{9})).Tag(v.Sequence, v.Basis)
+		},
 	} {
 		c := newCluster(t)
 		var voucher protocol.Voucher
@@ -147,10 +151,10 @@ func TestOneChainsVoucherKeepsRolledBackSequencersDownUnlessItIsForged(t *testin
 			return false
 		}
 		leader := c.leader()
-		leader.voucherKey = newVoucherKey(common.Hash{1})
+		leader.voucherKey = witnesses.NewVoucherKey(common.Hash{1})
 		c.propose()
 		c.run(100 * time.Millisecond)
-		anchor := leader.witnesses.anchor
+		anchor := leader.witnesses.Anchor()
 		var backups []replica
 		for _, r := range c.replicas {
 			backups = append(backups, replica{hardState: r.hardState, log: slices.Clone(r.log)})
@@ -169,16 +173,16 @@ func TestOneChainsVoucherKeepsRolledBackSequencersDownUnlessItIsForged(t *testin
 		for i, r := range c.replicas {
 			r.hardState, r.log = backups[i].hardState, backups[i].log
 			c.start(r)
-			r.witnesses.resumeAnchor(anchor)
+			r.witnesses.ResumeAnchor(anchor)
 		}
-		leader.voucherKey = newVoucherKey(common.Hash{1})
+		leader.voucherKey = witnesses.NewVoucherKey(common.Hash{1})
 		c.inFlight, c.heldLegs = nil, nil
-		c.run(silentChainWait + 2*time.Second)
+		c.run(timing.SilentChainWait + 2*time.Second)
 		if serves := slices.ContainsFunc(c.replicas, func(r *replica) bool { return r.Serving() }); serves != (forge != nil) {
 			t.Errorf("%s: a replica serves: %t", name, serves)
 		}
 		for _, r := range c.replicas {
-			if forge == nil && r.witnesses.basis != voucher.Basis {
+			if forge == nil && r.witnesses.Known() != voucher.Basis {
 				t.Errorf("%s does not believe the voucher of %s", r.name, leader.name)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
+	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
 )
 
 // One frame in falseFrameOdds reaches its sequencer with falseSender, as if its gateway were compromised.
@@ -30,7 +31,7 @@ func (c checkingCore) Receive(now time.Time, from string, message any) {
 			frame = falsify(*frame)
 			c.node.counts["false frame"]++
 		}
-		message = &sequencer.UncheckedSubmit{Submit: frame, Check: c.node.checkFrame(frame.Requests)}
+		message = &intake.UncheckedSubmit{Submit: frame, Check: c.node.checkFrame(frame.Requests)}
 	}
 	c.Sequencer.Receive(now, from, message)
 }
@@ -53,19 +54,19 @@ func falsify(frame protocol.Submit) *protocol.Submit {
 const alwaysShare = 1e-12
 
 // checkFrame returns the check of a gateway's frame, which is deferred if followers may take it.
-func (s *sequencerNode) checkFrame(frame []byte) *sequencer.Check {
+func (s *sequencerNode) checkFrame(frame []byte) *intake.Check {
 	if s.Tuning.ShareMiBPerSecond != alwaysShare {
 		return s.Check([][]byte{frame})
 	}
-	return sequencer.DeferredCheck(func(check *sequencer.Check) { s.runCheck(check, [][]byte{frame}) })
+	return intake.DeferredCheck(func(check *intake.Check) { s.runCheck(check, [][]byte{frame}) })
 }
 
-func (s *sequencerNode) Check(frames [][]byte) *sequencer.Check {
-	return s.runCheck(new(sequencer.Check), frames)
+func (s *sequencerNode) Check(frames [][]byte) *intake.Check {
+	return s.runCheck(new(intake.Check), frames)
 }
 
 // runCheck takes 1 to 6 ms, so that it ends now before the commit and now after it.
-func (s *sequencerNode) runCheck(check *sequencer.Check, frames [][]byte) *sequencer.Check {
+func (s *sequencerNode) runCheck(check *intake.Check, frames [][]byte) *intake.Check {
 	s.after(1+millis(len(frames[0])%6), func() {
 		check.End(!slices.ContainsFunc(frames, func(frame []byte) bool { return bytes.Contains(frame, falseSender[:]) }))
 	})

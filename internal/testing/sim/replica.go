@@ -17,7 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
-	"github.com/keelhaul/keelhaul/internal/sequencer"
+	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
 )
 
 // A replica implements raftlog.Host for a sequencer or a settlement member.
@@ -65,7 +65,7 @@ type logDisk struct {
 	entries []*pb.Entry
 	state   memlog.Disk
 	// log says which of the sequencers' logs this is.
-	log sequencer.Log
+	log epochs.Log
 }
 
 // A fetchedState is a peer's checkpoint, on a disk of its own.

@@ -11,6 +11,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/internal/sequencer/answer"
+	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
+	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
+	"github.com/keelhaul/keelhaul/internal/sequencer/offer"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -18,7 +22,7 @@ import (
 type sequencerNode struct {
 	*replica
 	core   *sequencer.Sequencer
-	signer sequencer.Signer
+	signer answer.Signer
 
 	// legsDelay lets a test plant a bug: it delays the legs on their way to the chains.
 	legsDelay millis
@@ -29,20 +33,20 @@ type sequencerNode struct {
 func newSequencerNode(n *node) *sequencerNode {
 	return &sequencerNode{
 		replica: newReplica(n, len(admission.Streams)),
-		signer:  sequencer.Signer{Domain: n.Genesis.Domain(), Key: keyOf(n.Name)},
+		signer:  answer.Signer{Domain: n.Genesis.Domain(), Key: keyOf(n.Name)},
 	}
 }
 
 func (s *sequencerNode) startCore() shell.Actor {
 	s.core = sequencer.New(s.Network, s.Name, s.disk.log, s.random.Uint64(), s, s.logger.With("node", s.Name))
+	s.open(s.Tuning.Election, offer.TolerableDelay, s)
+	s.core.Attach(s.log)
 	s.core.SignAs(crypto.PubkeyToAddress(s.signer.Key.PublicKey))
-	s.open(s.Tuning.Election, sequencer.TolerableDelay, s)
-	s.core.Replica = s.log
 	return checkingCore{s.core, s}
 }
 
 // BeginLog starts the sequencer again at once, on an empty disk.
-func (s *sequencerNode) BeginLog(log sequencer.Log) {
+func (s *sequencerNode) BeginLog(log epochs.Log) {
 	if s.disk.log.Era == 0 {
 		s.judge.lostFrom = max(s.judge.lostFrom, s.core.Book().NextSequence)
 	}
@@ -130,15 +134,15 @@ func (s *sequencerNode) SendLegs(chain string, legs *protocol.Legs) {
 }
 
 // Sign leaves the signature to Reply. It has the judge check Durable (G5).
-func (s *sequencerNode) Sign(*sequencer.Reply) { s.judge.durable(s.replica, "signs") }
+func (s *sequencerNode) Sign(*answer.Draft) { s.judge.durable(s.replica, "signs") }
 
 // Reply signs and sends an answer, as the real signing goroutines do. It first has the judge check Durable (G5).
-func (s *sequencerNode) Reply(reply *sequencer.Reply) {
+func (s *sequencerNode) Reply(reply answer.Reply) {
 	s.judge.durable(s.replica, "signs")
 	s.after(1, func() {
 		answer, repeats, err := s.signer.Answer(reply)
 		if must(answer, err) != nil {
-			s.Send(reply.Gateway, answer)
+			s.Send(reply.Draft.Gateway, answer)
 		}
 		if repeats != nil {
 			s.counts["late answer"]++
@@ -149,7 +153,7 @@ func (s *sequencerNode) Reply(reply *sequencer.Reply) {
 
 func (s *sequencerNode) Gateways() []string { return s.Names(config.Gateway) }
 
-func (*sequencerNode) Proposing(raftlog.EntryID, []byte, []*sequencer.Check) {}
+func (*sequencerNode) Proposing(raftlog.EntryID, []byte, []*intake.Check) {}
 
 // Anchor is part of sequencer.Host. These nodes keep no anchors, so nothing waits for one.
 func (*sequencerNode) Anchor(last protocol.HighestSequence, _ bool) promise.Sequence {

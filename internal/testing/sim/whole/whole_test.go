@@ -185,7 +185,8 @@ func TestTheSimulationIsTheSameProgramInEveryClone(t *testing.T) {
 func TestAReceiptThatDoesNotWaitForItsChainsIsCaught(t *testing.T) {
 	t.Parallel()
 	dependOnSources()
-	bug := overlay.Edit{File: must(filepath.Abs("../../../sequencer/parts.go")), Old: "awaits(legs awaitedLegs) bool {\n\treturn ", New: "$0 false &&"}
+	tracker := must(filepath.Abs("../../../sequencer/deliver/tracker.go"))
+	bug := overlay.Edit{File: tracker, Old: "Awaits(now time.Time, legs AwaitedLegs) bool {\n\treturn ", New: "$0 false &&"}
 	planted := must(overlay.Build(t.TempDir(), module+"cmd/keelhaul", []overlay.Edit{bug}))
 	const enoughSeeds = 20
 	isCaught := false

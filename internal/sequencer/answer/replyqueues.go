@@ -1,0 +1,96 @@
+package answer
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// maxQueuedReplies bounds the waiting replies of one gateway, which has at most some dozens of frames in flight.
+	// Replies beyond the bound are dropped, and the gateway sends their requests again.
+	maxQueuedReplies = 256
+	// maxQueuedParts is the bound if the later parts of replies are counted too. When a slow chain catches up, it
+	// releases a part of every frame of the last Tuning.LagLimit at once.
+	maxQueuedParts = 8192
+)
+
+// A queuedReply is a reply, and when the outbox released it.
+type queuedReply struct {
+	Reply
+	releasedAt time.Time
+}
+
+// replyQueues answers each gateway's replies in order, and those of different gateways concurrently. A gateway has a
+// queue and a goroutine only while its replies are being answered, so a removed gateway leaves nothing behind.
+type replyQueues struct {
+	answer func(queuedReply) // signs a reply and sends the answer
+
+	mu sync.Mutex
+	// waiting has a queue, which may be empty, for each gateway whose goroutine runs.
+	waiting map[string][]queuedReply
+}
+
+// add queues a reply, and starts the gateway's goroutine if none runs. add never waits for an answer.
+func (q *replyQueues) add(reply queuedReply) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	waiting, running := q.waiting[reply.Draft.Gateway]
+	switch {
+	case !running:
+		if q.waiting == nil {
+			q.waiting = map[string][]queuedReply{}
+		}
+		q.waiting[reply.Draft.Gateway] = nil
+		go q.run(reply)
+	case hasRoom(waiting, reply):
+		q.waiting[reply.Draft.Gateway] = append(waiting, reply)
+	}
+}
+
+// isIdle reports whether none of a gateway's replies is waiting or being answered.
+func (q *replyQueues) isIdle(gateway string) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	_, running := q.waiting[gateway]
+	return !running
+}
+
+// hasRoom reports whether a queue may take another reply.
+func hasRoom(waiting []queuedReply, reply queuedReply) bool {
+	if len(waiting) >= maxQueuedParts {
+		return false
+	}
+	if reply.IsFollowUp || len(waiting) < maxQueuedReplies {
+		return true
+	}
+	frames := 0
+	for _, earlier := range waiting {
+		if !earlier.IsFollowUp {
+			frames++
+		}
+	}
+	return frames < maxQueuedReplies
+}
+
+// run answers a reply, and then the gateway's other replies until the queue is empty.
+func (q *replyQueues) run(reply queuedReply) {
+	for more := true; more; {
+		q.answer(reply)
+		reply, more = q.next(reply.Draft.Gateway)
+	}
+}
+
+// next takes a gateway's oldest reply. If there is none, next forgets the gateway.
+func (q *replyQueues) next(gateway string) (reply queuedReply, ok bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	waiting := q.waiting[gateway]
+	if len(waiting) == 0 {
+		delete(q.waiting, gateway)
+		return queuedReply{}, false
+	}
+	reply = waiting[0]
+	waiting[0] = queuedReply{}
+	q.waiting[gateway] = waiting[1:]
+	return reply, true
+}

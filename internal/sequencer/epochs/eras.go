@@ -1,0 +1,98 @@
+package epochs
+
+import (
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/sequencer/book"
+)
+
+// The sequencers' disks may all go back, and settlement's log does not. So the sequencers keep three things there:
+//
+//   - The counter of eras. The winner of a unanimous election takes a term of an era that was issued for the present
+//     incarnations of all replicas. No lost disk can have used that term, so Raft tells any two histories apart.
+//   - The last override; see override.go.
+//   - The last entry with a decision that no statement shows, and the paused chains. Such a decision is made known only
+//     once settlement holds the entry, and from then on no log that lacks the entry is elected.
+
+// An Replica is what this package uses of raftlog.Replica.
+type Replica interface {
+	Term() uint64
+	Leader() string
+	Trust() raftlog.Trust
+}
+
+// An View is what a replica knows of settlement's protocol.Eras, and wants changed in them.
+type View struct {
+	replica Replica
+	book    *book.View
+	log     Log
+	warn    func(message string, args ...any)
+
+	known protocol.Eras  // the latest of any status
+	basis protocol.Basis // the latest that settlement has for a statement or in known.Held
+}
+
+// NewView returns the view of a replica that has yet to hear settlement.
+func NewView(
+	replica Replica, book *book.View, log Log, warn func(message string, args ...any),
+) *View {
+	return &View{replica: replica, book: book, log: log, warn: warn}
+}
+
+// Known returns the latest Eras of any status.
+func (v *View) Known() protocol.Eras { return v.known }
+
+// Basis returns the latest entry that settlement knows, by a statement or by holding it.
+func (v *View) Basis() protocol.Basis { return v.basis }
+
+// Hear notes what a status says, and reports whether the Eras have news.
+func (v *View) Hear(status *protocol.SettlementStatus) (hasNews bool) {
+	before := v.known
+	v.known = before.Merge(status.Eras)
+	v.basis = v.basis.Max(status.Basis).Max(v.known.Held.Basis)
+	return v.known.Last != before.Last || v.known.Held.Basis != before.Held.Basis
+}
+
+// NeedsUnanimity reports whether there is no leader, and only a unanimous election can yield one.
+func (v *View) NeedsUnanimity() bool {
+	return v.replica.Leader() == "" && v.replica.Trust().TooFewTrusted
+}
+
+// IssuedEra returns the era in which the present incarnations of the replicas may hold a unanimous election.
+func (v *View) IssuedEra() (era protocol.Era, isIssued bool) {
+	isForThem := v.known.Ticket != 0 && v.known.Ticket == v.replica.Trust().Incarnations
+	return v.known.Last, isForThem && v.known.Last >= protocol.EraOf(v.replica.Term())
+}
+
+// Holds reports whether settlement is known to hold an entry of this log, or a later one.
+func (v *View) Holds(basis protocol.Basis) bool { return !v.known.Held.Basis.Before(basis) }
+
+// Reached returns the latest era that this replica knows to be in use.
+func (v *View) Reached() protocol.Era { return max(v.known.Last, protocol.EraOf(v.replica.Term())) }
+
+// Request returns what settlement has yet to do for this replica, or nil.
+func (v *View) Request() *protocol.EraRequest {
+	var ticket uint64
+	if _, isIssued := v.IssuedEra(); !isIssued && v.NeedsUnanimity() {
+		ticket = v.replica.Trust().Incarnations
+	}
+	basis := v.book.RefusalBasis()
+	mustHold := !v.Holds(basis) && !v.book.IsPartlyDecided() // The rest of those entries may pause or resume a chain.
+	if ticket == 0 && !mustHold {
+		return nil
+	}
+	request := &protocol.EraRequest{Reached: v.Reached(), Ticket: ticket}
+	if mustHold {
+		request.Held = protocol.Held{Basis: basis, Paused: v.pausedChains()}
+	}
+	return request
+}
+
+func (v *View) pausedChains() (ids []uint64) {
+	for i := range v.book.Genesis().Chains {
+		if v.book.Paused(i) {
+			ids = append(ids, v.book.Genesis().Chains[i].ChainID)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,93 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/protobuf"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// This file lets gateways fetch a receipt again: from the archive while that has the promise, and later from a kept
+// signature.
+
+const (
+	// searchCores is the share of a core that all look-ups together may take. Its average over searchBurst counts, so
+	// that a few thousand at once are not held up.
+	searchCores, searchBurst = 0.08, 8 * time.Second
+	// searchWait is how long a look-up waits for its promises to be released, before its gateway tries another sequencer.
+	searchWait = 400 * time.Millisecond
+)
+
+// serveSearches serves protocol.ReceiptsTransfer.
+func (s *Streamer) serveSearches(task *fairqueue.Task, searches []protocol.WantSequenced, w flushWriter) error {
+	if len(searches) > protocol.MaxSearches {
+		return wire.ErrMalformed
+	}
+	var end promise.Sequence
+	for _, search := range searches {
+		end = max(end, search.End)
+	}
+	released := s.awaitRelease(end)
+	for _, search := range searches {
+		task.Resume()
+		found := s.search(released, search)
+		if !found.IsSearched && search.End == search.From+1 {
+			found.Kept = s.signer.Kept.Find(search.From)
+		}
+		task.Pause()
+		if err := cmp.Or(protobuf.Write(w, found), w.Flush()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitRelease returns a new release that reaches end or, after searchWait, the last one that has come meanwhile, if any.
+func (s *Streamer) awaitRelease(end promise.Sequence) (current Release) {
+	latest := s.latest.Load()
+	s.transfers.Add(1)
+	defer s.transfers.Add(-1)
+	for timeout := time.After(searchWait); current.Next < end; current = latest.Release {
+		select {
+		case <-latest.superseded:
+			latest = s.latest.Load()
+		case <-timeout:
+			return current
+		}
+	}
+	return current
+}
+
+func (s *Streamer) search(released Release, want protocol.WantSequenced) *protocol.FoundReceipt {
+	var firsts []promise.Sequence
+	var err error
+	if want.End > released.Next || want.TxHash == (common.Hash{}) {
+		err = errNoRelease
+	}
+	isOfEarlierLog := want.End <= released.Fence
+	for want.From = max(want.From, released.Fence); want.From < want.End && err == nil; {
+		var more []promise.Sequence
+		more, want.From, err = selectBatches(released.Archive, want, want.End)
+		firsts = append(firsts, more...)
+	}
+	var batches []protocol.SequencedBatch
+	if err == nil {
+		batches, err = s.sign(released.Archive, firsts)
+	}
+	if err != nil {
+		return &protocol.FoundReceipt{IsPruned: errors.Is(err, admission.ErrForgotten)}
+	}
+	found := &protocol.FoundReceipt{IsSearched: true, Batches: batches, Basis: released.Basis}
+	if isOfEarlierLog {
+		found.Kept = s.signer.Kept.Find(want.End - 1)
+	}
+	return found
+}

@@ -1,0 +1,82 @@
+package history
+
+import (
+	"context"
+	"io"
+	"path/filepath"
+	"sync"
+
+	"github.com/keelhaul/keelhaul/internal/core/protobuf"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/sequencer/book"
+	"github.com/keelhaul/keelhaul/internal/sequencer/signatures"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// retainDivisor gives the part of Tuning.RetainMiB that old signatures may take. That lasts as long as the record does,
+	// unless batches have fewer than two promises on average.
+	retainDivisor = 4
+	// maxResigned bounds the batches that a leader signs for one hole among the kept signatures. It is a second of full
+	// load.
+	maxResigned = 4096
+)
+
+// KeepSignatures keeps the signature of each batch on the disks of all sequencers, until stop is called.
+func (s *Streamer) KeepSignatures(n *node.Node) (stop func()) {
+	kept := &signatures.Log{
+		FS: disk.OS, Dir: filepath.Join(n.DataDir, signatures.Dir), MaxBytes: n.Net.Tuning.RetainMiB << 20 / retainDivisor,
+		Sign: s.resign,
+		Share: func(own []protocol.KeptSignature) {
+			for _, peer := range n.Net.CurrentTopology().Names(config.Sequencer) {
+				if peer != n.Name {
+					n.Transport.Send(peer, &protocol.Signatures{Kept: own})
+				}
+			}
+		},
+	}
+	s.signer.Kept = kept
+	offerGateways(n.Transport, protocol.SignatureTransfer, func(want protocol.WantSequenced, w io.Writer) error {
+		if found := kept.Find(want.From); found != nil {
+			return protobuf.Write(w, found)
+		}
+		return nil
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	var writer sync.WaitGroup
+	writer.Go(func() { kept.Run(ctx, n.Logger) })
+	return func() {
+		cancel()
+		writer.Wait()
+	}
+}
+
+// NoteDecided tells the streamer how far the book has come, and whether this replica serves. It runs on the event loop.
+func (s *Streamer) NoteDecided(book *book.View, isServing bool) {
+	last := s.decided.Load()
+	if !isServing {
+		s.decided.CompareAndSwap(last, nil)
+	} else if last == nil || last.Next != book.NextSequence() {
+		s.decided.Store(&Release{book.Archive(), book.Fence(), book.NextSequence(), book.Basis()})
+	}
+}
+
+// resign signs the last batches of a range, as far as a leader has decided it. Their first signer may have died before it
+// passed its signatures on, or no gateway was waiting for them.
+func (s *Streamer) resign(from, end promise.Sequence) (kept []protocol.KeptSignature) {
+	decided := s.decided.Load()
+	if decided == nil {
+		return nil
+	}
+	for end = min(end, decided.Next); end > max(from, decided.Fence, 1) && len(kept) < maxResigned; {
+		signed, _ := s.signer.SignedBatchOf(decided.Archive, end-1)
+		if signed == nil {
+			break
+		}
+		kept, end = append(kept, signatures.Of(signed.Batch, signed.Signature)), signed.Batch.FirstSequence
+	}
+	return kept
+}

@@ -1,0 +1,105 @@
+package sequencer
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
+	"github.com/keelhaul/keelhaul/internal/sequencer/answer"
+	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
+	"github.com/keelhaul/keelhaul/internal/sequencer/framecopies"
+	"github.com/keelhaul/keelhaul/internal/sequencer/history"
+	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
+	"github.com/keelhaul/keelhaul/internal/sequencer/load"
+	"github.com/keelhaul/keelhaul/internal/sequencer/witnesses"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A Host does the I/O of a Sequencer. No method blocks, or calls the sequencer before the method returns.
+type Host interface {
+	protocol.Sender
+	// SendLegs sends legs to a chain. SendLegs drops the legs rather than wait for the chain.
+	SendLegs(chain string, legs *protocol.Legs)
+	// Check starts to check the senders in frames from the log, and asks for a Flush if intake.Check.End says so.
+	Check(frames [][]byte) *intake.Check
+	// Proposing is given each entry just before it is proposed, with the checks of its frames. It must not keep data.
+	Proposing(at raftlog.EntryID, data []byte, checks []*intake.Check)
+	// Sign may have an answer.Signer prepare a draft, while its legs travel.
+	Sign(*answer.Draft)
+	// Reply sends the Signer's answer to the reply's gateway. A frame's reply may come in parts, which must be answered
+	// in order.
+	Reply(answer.Reply)
+	// Anchor has a promise written to the node's anchor, at once if isAwaited, and returns the last that is durable there.
+	// It asks for a Flush when that changes.
+	Anchor(last protocol.HighestSequence, isAwaited bool) promise.Sequence
+	// Gateways returns the names of the gateways that are connected now.
+	Gateways() []string
+	// BeginLog replaces the sequencer, which does nothing more, with a new one on an empty log.
+	BeginLog(epochs.Log)
+	// Wake asks for another Flush soon.
+	Wake()
+	// Decided is called for each entry that the book has decided.
+	Decided(at raftlog.EntryID)
+}
+
+// A nodeHost is the Host of a Sequencer that runs on a real node.
+type nodeHost struct {
+	*node.Node
+	*answer.Answerer
+	*history.Streamer
+	// sequencer and files are those of the latest log. An override replaces them, on the event loop.
+	sequencer *Sequencer
+	files     *storage.Files
+	checker   *intake.Checker
+	anchor    *witnesses.AnchorWriter
+	signer    answer.Signer
+	copies    framecopies.Store
+	appends   *framecopies.Sender
+	// sharing is the sequencer's last sharingLevel, for other goroutines.
+	sharing atomic.Int32
+}
+
+func (h *nodeHost) Send(to string, message any) { h.Transport.Post(to, message) }
+
+func (h *nodeHost) Gateways() []string { return h.Transport.Gateways() }
+
+func (h *nodeHost) Decided(raftlog.EntryID) { h.sharing.Store(int32(h.sequencer.load.Level())) }
+
+// maxQueuedLegBytes bounds the legs that wait for a chain whose socket is full.
+const maxQueuedLegBytes = load.MaxWindowBytes / 2
+
+func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) {
+	if h.Transport.QueuedBytes(chain) < maxQueuedLegBytes {
+		h.Transport.PostUnfinished(chain, legs, func() { legs.Hints = h.checker.HintsFor(legs.Txs) })
+	}
+}
+
+func (h *nodeHost) sharingLevel() load.Level { return load.Level(h.sharing.Load()) }
+
+func (h *nodeHost) Check(frames [][]byte) *intake.Check { return h.checker.Check(frames) }
+
+func (h *nodeHost) Anchor(last protocol.HighestSequence, isAwaited bool) promise.Sequence {
+	return h.anchor.Offer(last, isAwaited)
+}
+
+// postAnswer sends a gateway an answer. While work is shared, the gateway builds the Merkle trees.
+func (h *nodeHost) postAnswer(gateway string, m *protocol.Answer) {
+	if h.sharingLevel() >= load.SharesWork {
+		h.Transport.PostUnfinished(gateway, m, m.OmitTrees)
+	} else {
+		h.Transport.Post(gateway, m)
+	}
+}
+
+// Receive, Tick and Flush make the host the node's actor, on behalf of the sequencer of the latest log.
+func (h *nodeHost) Receive(now time.Time, from string, m any) { h.sequencer.Receive(now, from, m) }
+
+func (h *nodeHost) Tick(now time.Time) { h.sequencer.Tick(now) }
+
+func (h *nodeHost) Flush(now time.Time) {
+	h.sequencer.Flush(now)
+	h.Streamer.NoteDecided(h.sequencer.book, h.sequencer.service != nil)
+}
