@@ -44,6 +44,13 @@ var (
 	// rollup is the store of a chain's blocks, which the chain and the keepers of its copies share.
 	rollup = set{"internal/rollup/..."}
 
+	// stages are the path of a request through a sequencer, from top to bottom, and then what follows the answer.
+	stages = inSequencer("intake", "order", "deliver", "answer", "history")
+	// views are what those stages know of the book and of the other nodes.
+	views = inSequencer("timing", "book", "load", "epochs", "settle", "chains")
+	// guards watch a sequencer from beside the path.
+	guards = inSequencer("witnesses", "offer")
+
 	// logParts are the packages on which a replica of package raftlog stands.
 	logStorage = set{"internal/platform/raftlog/storage"}
 	logRules   = set{"internal/platform/raftlog/voting", "internal/platform/raftlog/leadership"}
@@ -72,6 +79,20 @@ var (
 	}
 )
 
+// inSequencer returns the sequencer's packages of those names.
+func inSequencer(names ...string) (packages set) {
+	for _, name := range names {
+		packages = append(packages, "internal/sequencer/"+name)
+	}
+	return packages
+}
+
+// wholeBook is a package that does not exist. A file counts as importing it if the file uses one of the bookHandles.
+const wholeBook = "the book itself"
+
+// bookHandles are the names by which a package can come to change a sequencer's book.
+var bookHandles = []string{"admission.Book", "admission.New", "admission.Restore", "book.State"}
+
 // clock is a package that does not exist. A file counts as importing it if the file uses one of the clockFunctions.
 const clock = "the clock"
 
@@ -85,6 +106,8 @@ type rule struct {
 	packages  set
 	forbidden set
 	except    set
+	// isDirect limits the rule to what the packages import themselves.
+	isDirect bool
 	// example is an importer and an import that break the rule. It shows that the rule can fail.
 	example [2]string
 }
@@ -99,6 +122,47 @@ var rules = []rule{
 		name:     "the sequencer imports no other role",
 		packages: sequencer, forbidden: slices.Concat(roles, record), except: sequencer,
 		example: [2]string{"internal/sequencer", "internal/chain"},
+	},
+	{
+		name:     "a sequencer's intake imports no later stage",
+		packages: inSequencer("intake"), forbidden: stages,
+		example: [2]string{"internal/sequencer/intake", "internal/sequencer/history"},
+	},
+	{
+		name:     "a sequencer's ordering imports no later stage",
+		packages: inSequencer("order"), forbidden: stages, except: inSequencer("intake"),
+		example: [2]string{"internal/sequencer/order", "internal/sequencer/deliver"},
+	},
+	{
+		name:     "a sequencer's delivery imports no later stage",
+		packages: inSequencer("deliver"), forbidden: stages, except: inSequencer("intake", "order"),
+		example: [2]string{"internal/sequencer/deliver", "internal/sequencer/answer"},
+	},
+	{
+		name:     "a sequencer's answers do not wait for its history",
+		packages: inSequencer("answer"), forbidden: inSequencer("history"),
+		example: [2]string{"internal/sequencer/answer", "internal/sequencer/history"},
+	},
+	{
+		name:     "a sequencer's views and guards import no stage",
+		packages: slices.Concat(views, guards), forbidden: stages,
+		example: [2]string{"internal/sequencer/chains", "internal/sequencer/intake"},
+	},
+	{
+		name:     "the path of a request imports no guard",
+		packages: slices.Concat(stages, views), forbidden: guards,
+		example: [2]string{"internal/sequencer/deliver", "internal/sequencer/witnesses"},
+	},
+	{
+		name:      "only a sequencer's ordering can change the book",
+		packages:  slices.Concat(guards, inSequencer("intake", "deliver", "answer", "history", "load", "epochs", "settle", "chains")),
+		forbidden: set{wholeBook}, isDirect: true,
+		example: [2]string{"internal/sequencer/chains", wholeBook},
+	},
+	{
+		name:     "a sequencer's views, ordering and delivery are given the time",
+		packages: slices.Concat(views, inSequencer("order", "deliver")), forbidden: set{clock}, isDirect: true,
+		example: [2]string{"internal/sequencer/order", clock},
 	},
 	{
 		name:     "a chain imports no other role",
@@ -270,7 +334,7 @@ func (r rule) violations(imports map[string][]string) (chains []string) {
 				chainTo[imported] = fmt.Sprintf("%s -> %s", chainTo[importer], imported)
 				if r.forbidden.contains(imported) && !r.except.contains(imported) {
 					chains = append(chains, chainTo[imported])
-				} else {
+				} else if !r.isDirect {
 					queue = append(queue, imported)
 				}
 			}
@@ -320,8 +384,12 @@ func importsOf(file *ast.File) (imports []string) {
 			continue
 		}
 		owner, isName := selector.X.(*ast.Ident)
-		if isName && owner.Name == "time" && slices.Contains(clockFunctions, selector.Sel.Name) {
-			return append(imports, clock)
+		switch {
+		case !isName:
+		case owner.Name == "time" && slices.Contains(clockFunctions, selector.Sel.Name):
+			imports = append(imports, clock)
+		case slices.Contains(bookHandles, owner.Name+"."+selector.Sel.Name):
+			imports = append(imports, wholeBook)
 		}
 	}
 	return imports
