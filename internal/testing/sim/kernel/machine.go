@@ -79,6 +79,8 @@ type Disk struct {
 	Failure unix.Errno
 	// BeforeChange is optional. It may end the process that is about to make the change.
 	BeforeChange func()
+	// Watch is optional. It may read FS before each change.
+	Watch func()
 
 	// locks holds the open files that have a lock from flock.
 	locks []*file
@@ -91,6 +93,9 @@ const stallCheckInterval = 10 * time.Millisecond
 func (d *Disk) admitChange(p *Process) error {
 	for d.IsStalled {
 		time.Sleep(stallCheckInterval)
+	}
+	if d.Watch != nil {
+		d.Watch()
 	}
 	if d.BeforeChange != nil {
 		d.BeforeChange()

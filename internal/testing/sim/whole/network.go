@@ -162,6 +162,8 @@ type node struct {
 	lostDataAt moment
 	// hasDamagedRecord is set if damage has hit a file of the node's settlement blocks.
 	hasDamagedRecord bool
+	// recoveredPayouts has, by chain ID, the payouts that keelhaul recover has put on the disk.
+	recoveredPayouts map[uint64]uint64
 	// powerCuts are the times at which the machine has lost power.
 	powerCuts []time.Time
 }
@@ -185,6 +187,9 @@ func (n *node) start() {
 func (n *node) startWith(configDir, dataDir string) {
 	arguments := devnet.NodeArgs(n.Node, configDir, dataDir)
 	n.output = n.network.story.of(n.Name)
+	if n.keepsPages() {
+		n.network.watchPages(n)
+	}
 	process := n.machine.Start(n.output, func(ctx context.Context) error { return n.network.keelhaul(ctx, arguments) })
 	n.process = process
 	go func() {

@@ -151,6 +151,7 @@ func (w *world) install(out string) {
 		recovered.Genesis = w.Genesis // It has the chains that were added.
 	}
 	w.Network = recovered
+	w.nodes.where((*node).keepsPages).each(w.noteRecoveredPayouts)
 }
 
 func exists(path string) bool {

@@ -61,6 +61,7 @@ func (w *world) play() {
 		return
 	}
 	w.users.stop()
+	w.nodes.where((*node).keepsPages).each(w.judgePages)
 	for _, r := range w.users.requests {
 		w.users.crySplit(r)
 	}
@@ -162,6 +163,9 @@ func (w *world) playStorm() {
 	kinds := slices.Clone(passingFaults)
 	w.random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	w.storm(kinds[:2+w.random.IntN(6)], 4+w.random.IntN(8))
+	if w.random.IntN(2) == 0 && w.settle() {
+		w.playDamagedPages()
+	}
 }
 
 func (w *world) storm(kinds []fault, count int) {

@@ -15,7 +15,7 @@
 //     replicas.go adds and removes sequencers and settlement members.
 //   - users.go, habits.go, sockets.go and resends.go send requests. readers.go, streams.go and final.go read what is final.
 //   - money.go moves ether between the ledger and the chains, and moneyjudge.go checks that none is made or lost.
-//     public.go and publicjudge.go have what differs on a public network.
+//     cashbook.go checks that each disk has the pages of its payouts. public.go and publicjudge.go have what differs on a public network.
 //   - promises.go and record.go judge the answers, waits.go the waits, and progress.go the broken promises.
 //   - losses.go says which blocks may be gone for good, and known.go lists the bugs that seeds are expected to show.
 package whole
