@@ -9,11 +9,11 @@ import (
 
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -24,6 +24,12 @@ func (r *rig) askForEras(from string, request protocol.EraRequest) protocol.Eras
 	r.advance(100*time.Millisecond, nil)
 	r.Receive(r.now, from, &protocol.WantSettlementStatus{})
 	return r.sent[0].(*protocol.SettlementStatus).Eras
+}
+
+// signed returns an order that the operator has signed.
+func (r *rig) signed(t *testing.T, order protocol.OverrideOrder) *protocol.OverrideOrder {
+	must(t, order.Sign(r.genesis, rulestest.OperatorKey))
+	return &order
 }
 
 func TestEachTicketGetsAnEraOfItsOwn(t *testing.T) {
@@ -52,7 +58,7 @@ func TestAnOverrideTakesEffectOnceAndStartsBeyondTheOneBefore(t *testing.T) {
 	r := newRig()
 	paused := protocol.Held{Basis: protocol.Basis{Index: 5, Term: 1}, Paused: []uint64{r.genesis.Chains[1].ChainID}}
 	r.askForEras("sequencer-1", protocol.EraRequest{Held: paused})
-	order := protocol.EraRequest{Override: &protocol.OverrideOrder{Founders: []uint64{11, 13}}}
+	order := protocol.EraRequest{Override: r.signed(t, protocol.OverrideOrder{Founders: []uint64{11, 13}})}
 	first := r.askForEras("sequencer-1", order)
 	if o := first.Override; o.Era != 1 || o.NextSequence != 1+protocol.MaxUnrecorded || o.Closed[0] != 18 {
 		t.Fatalf("the first override is %+v", o)
@@ -61,7 +67,7 @@ func TestAnOverrideTakesEffectOnceAndStartsBeyondTheOneBefore(t *testing.T) {
 	if again := r.askForEras("sequencer-2", order); !reflect.DeepEqual(again, first) || len(again.Held.Paused) != 1 {
 		t.Fatalf("a repeated order changed %+v into %+v", first, again)
 	}
-	second := r.askForEras("sequencer-1", protocol.EraRequest{Reached: 1, Override: &protocol.OverrideOrder{Replaces: 1}})
+	second := r.askForEras("sequencer-1", protocol.EraRequest{Reached: 1, Override: r.signed(t, protocol.OverrideOrder{Replaces: 1})})
 	if o := second.Override; o.Era != 2 || o.NextSequence != 1+2*protocol.MaxUnrecorded {
 		t.Fatalf("the second override is %+v", o)
 	}
@@ -86,7 +92,7 @@ func TestTheCounterOfAnUpgradedLogStartsBeyondEveryDatedTerm(t *testing.T) {
 
 func TestAnEndedLogCannotMakeTheRecordJumpOverTheNewOne(t *testing.T) {
 	r := newRig()
-	next := r.askForEras("sequencer-1", protocol.EraRequest{Override: new(protocol.OverrideOrder)}).Override.NextSequence
+	next := r.askForEras("sequencer-1", protocol.EraRequest{Override: r.signed(t, protocol.OverrideOrder{})}).Override.NextSequence
 	if r.machine.mayJump(&statements{First: next + 1, Jump: true}) || !r.machine.mayJump(&statements{First: next, Jump: true}) {
 		t.Errorf("the record may jump beyond %d, or not to it", next)
 	}
@@ -121,7 +127,7 @@ func TestOnlyTheOperatorOrdersAnOverride(t *testing.T) {
 	r := newRig()
 	operator, _ := crypto.GenerateKey()
 	sequencer, _ := crypto.GenerateKey()
-	r.status.Release, r.genesis.Operator = genesis.Release5, crypto.PubkeyToAddress(operator.PublicKey)
+	r.genesis.Operator = crypto.PubkeyToAddress(operator.PublicKey)
 	var forged, genuine protocol.OverrideOrder
 	must(t, forged.Sign(r.genesis, sequencer))
 	must(t, genuine.Sign(r.genesis, operator))
@@ -147,7 +153,7 @@ func TestOneSequencerCannotUseUpTheEras(t *testing.T) {
 	if r.statements != nil {
 		t.Error("statements of the last era are taken")
 	}
-	order := protocol.EraRequest{Reached: protocol.MaxEra - 1, Override: new(protocol.OverrideOrder)}
+	order := protocol.EraRequest{Reached: protocol.MaxEra - 1, Override: r.signed(t, protocol.OverrideOrder{})}
 	if era := r.askForEras("sequencer-1", order).Override.Era; era != erasPerLog+1 {
 		t.Errorf("the override has era %d", era)
 	}

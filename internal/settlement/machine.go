@@ -9,7 +9,7 @@
 // end.go finds out whether the member is current, and actionapi.go accepts actions from clients.
 // Machine and Member are pure, and run.go gives them a disk, a network and a verdictstore.Store.
 // election.go decides when the members' disks allow an election, and owndisk.go describes this member's.
-// actionqueue.go has clients take turns, and migrate.go replays an entry of the previous release.
+// actionqueue.go has clients take turns, and migrate.go and oldrules.go replay the entries of earlier releases.
 //
 // In this package a "block" is a settlement block, unless it is called a rollup block or a chain's block. It is open
 // while entries add to it, pending once an entry has ended it, and published once it has been encoded with its parent's

@@ -154,10 +154,6 @@ func (m *Member) gather(now time.Time, from string, message any) {
 // Tick advances the log's timers.
 func (m *Member) Tick(now time.Time) { m.log.Tick(now) }
 
-func (m *Member) hasRelease5() bool {
-	return m.machine.writer.SettlementStatus().Release >= genesis.Release5
-}
-
 // Flush applies what is committed, and on the leader starts the next entry.
 func (m *Member) Flush(now time.Time) {
 	m.log.Flush(now)

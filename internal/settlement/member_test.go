@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -103,6 +104,7 @@ func (r *rig) WriteBlock(block *PendingBlock) {
 func newRig() *rig {
 	r := &rig{now: time.UnixMilli(1_800_000_000_000), leading: true, lose: func() bool { return false }}
 	g := genesis.Default(r.now)
+	g.Operator = rulestest.AddressOf(rulestest.OperatorKey)
 	r.status.Chains = make([]protocol.ChainFinality, len(g.Chains))
 	network := &config.Network{Genesis: g}
 	network.Nodes = []config.Node{

@@ -5,8 +5,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A resumption is an entry with which the previous release moved every Machine to the end of a record that was ahead of
-// the log. No leader proposes one, but a log of that release must still replay.
+// A resumption is an entry with which commit 818bb0a moved every Machine to the end of a record that was ahead of
+// the log. No leader proposes one, but a log of that version must still replay.
 type resumption struct {
 	Height uint64
 	Next   promise.Sequence

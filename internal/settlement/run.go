@@ -85,7 +85,6 @@ func Run(ctx context.Context, n *node.Node) error {
 	writer.afterStep = (&pageFeeder{record: store, pages: pages, attestor: member.attestor}).feed
 	member.needsSnapshot = pages.NeedsSnapshot
 	witnesses := newWitnesses(&n.Net.Topology, n.Net.Current, member.attestor.isGenuine)
-	witnesses.hasRelease5 = member.hasRelease5
 	if err := witnesses.waiveAtStart(n.Waived); err != nil {
 		return errors.Join(err, store.Close(), files.Close())
 	}

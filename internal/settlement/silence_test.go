@@ -63,13 +63,8 @@ func TestAWaivedOracleNeedsAProofToKeepTheMembersDown(t *testing.T) {
 }
 
 func TestAChainThatClaimsMoreThanItsAttestationHoldsUpNoElection(t *testing.T) {
-	for _, hasRelease5 := range []bool{false, true} {
-		rules := &genesis.Genesis{Chains: []genesis.Chain{{Name: "c1"}}}
-		w := newWitnesses(new(config.Topology), func() *genesis.Genesis { return rules }, nil)
-		w.hasRelease5 = func() bool { return hasRelease5 }
-		w.hear("c1", 1_000_000, &protocol.Attestation{Height: 10})
-		if err := w.check(nil, 10); (err == nil) != hasRelease5 {
-			t.Errorf("with release 5: %t, the election gets %v", hasRelease5, err)
-		}
-	}
+	rules := &genesis.Genesis{Chains: []genesis.Chain{{Name: "c1"}}}
+	w := newWitnesses(new(config.Topology), func() *genesis.Genesis { return rules }, nil)
+	w.hear("c1", 1_000_000, &protocol.Attestation{Height: 10})
+	must(t, w.check(nil, 10))
 }

@@ -41,8 +41,6 @@ type witnesses struct {
 	topology  *config.Topology        // the newest
 	rules     func() *genesis.Genesis // with the record's list of chains
 	isGenuine func(*protocol.Attestation) bool
-	// hasRelease5 may be nil. From that release on, a chain saves each attestation before it acts on the block.
-	hasRelease5 func() bool
 
 	// waivedAtStart has the nodes of --waive, until the member first has a leader. It outlasts the restarts of its peers.
 	waivedAtStart []string
@@ -68,11 +66,8 @@ func (w *witnesses) hear(name string, height uint64, attestation *protocol.Attes
 		w.believe(protocol.Witnessed{Height: height, By: name})
 		return w.clear(name)
 	}
-	if attestation != nil {
-		w.unchecked[name], height = attestation, max(height, attestation.Height)
-		if w.hasRelease5 != nil && w.hasRelease5() { // Any later block is made up.
-			height = attestation.Height
-		}
+	if attestation != nil { // A chain saves each attestation before it acts on the block, so any later block is made up.
+		w.unchecked[name], height = attestation, attestation.Height
 	}
 	_, wasHeard := w.claims[name]
 	w.claims[name] = height
