@@ -1,15 +1,11 @@
 # 1509. A chain's disk has no copy in the first moments of an upgrade from 818bb0a
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a review of the journal
-- **Kind:** loss
-- **Known issue:** In an upgrade from 818bb0a, a chain's disk has no copy until `status` is green (G23).
-- **No test:** None is written yet.
-- **Why it is no limit:** The proof leaves one fix: the migration could demand a copy.
-- **How it showed:** Until `keelhaul status` is green, a lost disk of a chain cannot be rebuilt.
-- **Cause:** That version made no copies, so the members must first fetch them.
-- **Fix:** None is possible in a later program, which cannot copy a disk before it runs. The changelog says to copy the
-  disks first.
-- **Cost:** none
-- **Test:** `TestADiskOfVersion1IsUploadedOnce`
-- **Checked again:** The limit holds. The disk can fail before any program has read it, and then its data is nowhere.
+- **How it showed:** Until `keelhaul status` was green, a lost disk of a chain could not be rebuilt.
+- **Cause:** That version made no copies, so the members must first fetch them. Only the changelog asked for a copy.
+- **Fix:** A chain migrates such a disk only if a link in it leads to the same files on another file system, which
+  `keelhaul recover` can read. A chain on the host of all members needs none, since their copies would be no safer. No program
+  can act before it runs: a disk that fails between the old version's stop and the operator's copy is still lost.
+- **Cost:** The first start reads the disk and its copy once.
+- **Test:** `TestADiskOfVersion1IsMigratedOnlyWithACopyOnAnotherDisk`

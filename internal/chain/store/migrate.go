@@ -38,7 +38,7 @@ func checkVersion(dir string) error {
 // removeVersion1 removes what only version 1 needed, once a checkpoint of this version is durable.
 func removeVersion1(dir string) error {
 	for _, name := range []string{
-		Version1CheckpointFile, Version1CheckpointFile + disk.RecycledSuffix, "basis", "basis" + disk.RecycledSuffix,
+		Version1CheckpointFile, Version1CheckpointFile + disk.RecycledSuffix, "basis", "basis" + disk.RecycledSuffix, firstCopyLink,
 	} {
 		if err := disk.OS.Remove(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -90,6 +90,9 @@ type savedCheckpoint struct {
 // Open opens a chain's disk and returns the state that the disk holds. If a part of the disk is lost, the first
 // settlement status causes a rebuild. A disk that cannot be read, or is of another version or chain, is refused.
 func Open(n *node.Node, chain int) (*Store, *machine.State, error) {
+	if err := checkFirstCopy(n); err != nil {
+		return nil, nil, err
+	}
 	d := &Store{
 		node:  n,
 		chain: chain,
