@@ -22,7 +22,7 @@ func TestTheReleaseBeforeIsUpgradedWithNoStop(t *testing.T) {
 	admin := func(args ...string) []string { return append([]string{"admin", "--dir", old.dir}, args...) }
 
 	for _, role := range []config.Role{config.Gateway, config.Sequencer, config.Settlement, config.Oracle, config.ChainRole} {
-		fails(t, "runs release 4", admin("finish-upgrade")...)
+		fails(t, "runs release 5", admin("finish-upgrade")...)
 		for _, node := range old.nodes {
 			if node.Role == role {
 				old.restartWith(harness.Binary, node.Name)

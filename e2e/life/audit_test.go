@@ -45,7 +45,8 @@ func (l *life) audit() {
 
 // checkVerdict waits for a verdict. A successor need not inherit one whose claim window had closed, but must then say so.
 func (l *life) checkVerdict(ctx context.Context, r held) error {
-	if n := l.client.Network(); n.PredecessorOf(r.Receipt) != nil && uint64(r.Promise.Deadline)+n.ClaimWindow < l.inheritedUpTo {
+	n := l.client.Network()
+	if p := n.PredecessorOf(r.Receipt); p != nil && uint64(r.Promise.Deadline)+n.ClaimWindow < l.inheritedUpTo[p.Domain] {
 		if _, err := l.client.Verdict(ctx, r.Receipt); errors.Is(err, client.ErrPruned) {
 			return nil
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
@@ -39,20 +40,15 @@ type life struct {
 	operator common.Address
 	lastPort int    // the HTTP port of the node that was added last
 	backup   string // the directory of the latest backup
-	// inheritedUpTo is about where the record ends that the successor inherits.
-	inheritedUpTo uint64
+	// inheritedUpTo is, by a network's domain, about where the record ends that its successor inherits.
+	inheritedUpTo map[promise.Domain]uint64
 }
 
 // TestLife checks every receipt and balance after each step (G1, G35, G51). It begins on the release before, and upgrades
 // in midlife, so that this release meets the faults with disks that both have written. Promises are open as each step begins.
-//
-// The name is short because it is part of the path of geth's socket, which release 4 needs to be below 108 bytes.
 func TestLife(t *testing.T) {
 	l := found(t)
-	for _, step := range []struct {
-		name string
-		take func()
-	}{
+	l.live([]step{
 		{"standbys", l.addStandbys},
 		{"a deposit", l.deposit},
 		{"a penalty", l.claimPenalty},
@@ -60,6 +56,7 @@ func TestLife(t *testing.T) {
 		{"an added chain", l.addChain},
 		{"a moved member", func() { l.moveNode("settlement-1") }},
 		{"a rotated key", l.rotateKey},
+		{"payouts before the cashbook", l.payOutEverywhere},
 		{"the upgrade", l.upgrade},
 		{"another penalty", l.claimPenalty},
 		{"payouts", l.payOutEverywhere},
@@ -68,13 +65,43 @@ func TestLife(t *testing.T) {
 		{"a member and a sequencer that move after pruning", func() { l.moveNode("settlement-2"); l.moveNode("sequencer-2") }},
 		{"the loss of each host", l.loseEachHost},
 		{"a power cut, and HTTPS for every role", l.cutPower},
+		{"lost pages", l.losePages},
 		{"a backup", l.backUp},
 		{"a new group", l.formNewGroup},
 		{"a successor", l.succeed},
 		{"the removal of the added chain", func() { l.removeChain(addedChain) }},
 		{"payouts of the successor", l.payOutEverywhere},
-	} {
-		t.Logf("%s: %s", time.Now().Format(time.StampMilli), step.name)
+	})
+}
+
+// TestTheRecoveriesOfTheReleaseBeforeStayGood checks the same in a successor that the release before has made, as this release
+// opens its disks, and then recovers it from nothing but an old backup.
+func TestTheRecoveriesOfTheReleaseBeforeStayGood(t *testing.T) {
+	l := found(t)
+	var saved books
+	l.live([]step{
+		{"a deposit", l.deposit},
+		{"a penalty", l.claimPenalty},
+		{"payouts", l.payOutEverywhere},
+		{"a successor", l.succeed},
+		{"its payouts", l.payOutEverywhere},
+		{"a backup", func() { saved = l.backUpWithBooks() }},
+		{"the upgrade", l.upgrade},
+		{"payouts with the cashbook", l.payOutEverywhere},
+		{"a successor from that backup alone", func() { l.goBackTo(saved) }},
+		{"the payouts again", l.payOutEverywhere},
+	})
+}
+
+type step struct {
+	name string
+	take func()
+}
+
+// live takes the steps, and audits the network after each.
+func (l *life) live(steps []step) {
+	for _, step := range steps {
+		l.t.Logf("%s: %s", time.Now().Format(time.StampMilli), step.name)
 		l.trade()
 		step.take()
 		l.trade()
@@ -90,6 +117,7 @@ func found(t *testing.T) *life {
 	harness.LinkGeth(t, harness.Binary)
 	dir, port := harness.Reserve(t)
 	l := &life{HandStarted: harness.ByHand(t, dir), t: t, chains: []string{"ferrow", "quay", "tallis"}}
+	l.inheritedUpTo = map[promise.Domain]uint64{}
 	l.Binary, l.balances, l.nonces = old, map[account]*big.Int{}, map[account]uint64{}
 
 	const one = devnet.Loopback
@@ -102,7 +130,6 @@ func found(t *testing.T) *life {
 	harness.Must(t, errors.Join(os.MkdirAll(archive, 0o700), os.WriteFile(filepath.Join(archive, "record-archive"), nil, 0o600)))
 
 	network := l.Config()
-	t.Setenv(trustVariable, filepath.Join(network.Dir, config.TrustFile))
 	l.operator, l.lastPort = network.Genesis.Operator, port+len(network.Nodes)
 	l.add(escrow, network.Genesis.Escrow.ToBig())
 	l.add(bond, network.Genesis.Bond.ToBig())

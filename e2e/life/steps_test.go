@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -16,15 +17,13 @@ import (
 	"github.com/keelhaul/keelhaul/e2e/harness"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/rollup/pagestore"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
 // This file has what the operator does, by docs/operating.md and docs/recovery.md, and what befalls the machines.
 
 const archiveOracle, addedChain = "oracle-2", "skerry"
-
-// trustVariable names the gateways' certificates to the commands of release 4. Those of this release find them unaided.
-const trustVariable = "SSL_CERT_FILE"
 
 // addNode runs a command that adds a node, and starts the node.
 func (l *life) addNode(command string) {
@@ -101,7 +100,6 @@ func (l *life) rotateKey() {
 
 func (l *life) upgrade() {
 	l.Binary = harness.Binary
-	l.t.Setenv(trustVariable, "")
 	for _, role := range []config.Role{config.Gateway, config.Sequencer, config.Settlement, config.Oracle, config.ChainRole} {
 		for _, node := range l.Config().Nodes {
 			if node.Role == role {
@@ -109,6 +107,9 @@ func (l *life) upgrade() {
 				l.Start()
 				l.trade()
 			}
+		}
+		if role == config.Settlement { // The chains still run the release before.
+			l.payOutEverywhere()
 		}
 	}
 	l.audit()
@@ -200,23 +201,51 @@ func (l *life) formNewGroup() {
 	}
 }
 
+// losePages takes the cashbook from every disk. Only a new snapshot lets the payouts go on.
+func (l *life) losePages() {
+	l.Kill(l.Running()...)
+	for _, node := range l.Config().Nodes {
+		harness.Must(l.t, os.RemoveAll(filepath.Join(devnet.DataDir(l.Dir, node.Name), pagestore.Dir)))
+	}
+	l.Start()
+	l.payOutEverywhere()
+}
+
 // succeed goes on from a backup and the chains' disks. Only those know of the last trade.
 func (l *life) succeed() {
+	l.backUpWithBooks()
+	l.trade()
+	l.audit()
+	var disks []string
+	for _, chain := range l.chains {
+		disks = append(disks, devnet.DataDir(l.Dir, chain))
+	}
+	l.succeedFrom(disks...)
+}
+
+// backUpWithBooks makes a backup that has every promise so far, and returns a copy of the books.
+func (l *life) backUpWithBooks() books {
+	l.audit()
 	l.backUp()
 	l.try("the record's end is known", func(ctx context.Context) error {
 		collateral, err := l.client.Collateral(ctx)
-		l.inheritedUpTo = collateral.SettlementBlock
+		l.inheritedUpTo[l.client.Network().Domain] = collateral.SettlementBlock
 		return err
 	})
-	l.trade()
-	l.audit()
+	return books{slices.Clone(l.receipts), maps.Clone(l.balances), maps.Clone(l.nonces)}
+}
+
+// goBackTo loses every disk, and with them all that came after the backup, whose books it is given.
+func (l *life) goBackTo(saved books) {
+	l.books = saved
+	l.succeedFrom()
+}
+
+// succeedFrom ends the network, and starts a successor from the latest backup and some disks.
+func (l *life) succeedFrom(disks ...string) {
 	l.Kill(l.Running()...)
 	next, domain := filepath.Join(l.t.TempDir(), "next"), l.client.Network().Domain
-	command := []string{"recover apply --successor --lose-chain-blocks --out", next, l.backup}
-	for _, chain := range l.chains {
-		command = append(command, devnet.DataDir(l.Dir, chain))
-	}
-	l.t.Log(l.Run(command...))
+	l.t.Log(l.Run(append([]string{"recover apply --successor --lose-chain-blocks --out", next, l.backup}, disks...)...))
 	l.MoveTo(next)
 	l.Start()
 	if l.dial(); l.client.Network().Domain == domain {
