@@ -42,5 +42,6 @@ func (*finishUpgradeCmd) Run(ctx context.Context, parent *adminCmd) error {
 	overview = nodes.Poll(ctx)
 	note(s.Network, func(n *config.Notes) { notePauses(n, overview) })
 	fmt.Printf("Release %d is in force. No node can go back to an earlier one.\n", release)
+	fmt.Println("Now run keelhaul backup. An older backup lacks the cashbook's list of paid promises, so a recovery from it knows less.")
 	return nil
 }

@@ -742,7 +742,7 @@ The command removes the last three from a bug that is no longer open.
 | 1506 | [After a power cut, damage to the last second of a member's Raft log passed for a torn write](1506-damage-passes-for-a-torn-write.md) | fixed |
 | 1507 | [Two processes under one node's name can give a position twice](1507-two-processes-under-one-name.md) | fixed |
 | 1508 | [A surety repaid promises that the operator had lost](1508-surety-pays-for-the-operators-losses.md) | partly fixed |
-| 1509 | [A chain's disk has no copy in the first moments of an upgrade from 818bb0a](1509-a-chains-disk-has-no-copy-in-the.md) | open |
+| 1509 | [A chain's disk has no copy in the first moments of an upgrade from 818bb0a](1509-a-chains-disk-has-no-copy-in-the.md) | fixed |
 | 1510 | [A promise that an override had lost looked like none](1510-lost-promise-reads-null.md) | fixed |
 | 1511 | [`pending` counted a leg that its chain had lost](1511-pending-nonce-counts-a-lost-leg.md) | fixed |
 | 1512 | [A repair takes one member's verdicts on trust](1512-a-repair-takes-one-members-verdicts-on-trust.md) | partly fixed |
