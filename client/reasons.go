@@ -18,7 +18,7 @@ const (
 	ErrGasTooLow Reason = "gas_too_low"
 	// A receipt in a claim or a conflict does not verify, or its signer is not registered for its deadline.
 	ErrInvalidReceipt Reason = "invalid_receipt"
-	// The receipt's claim window has closed.
+	// The receipt's claim window has closed, and no late claim is owed or possible. The message says which.
 	ErrClaimExpired Reason = "claim_expired"
 	// The two receipts do not give one position or one sequence number to different promises.
 	ErrNoConflict Reason = "no_conflict"

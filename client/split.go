@@ -15,30 +15,52 @@ import (
 // once the penalty is paid. The error is ErrNoSplit if the record does not show that. other may be nil, unless the only
 // flaw of the transaction's promise is that it has other in place of one of the bundle's legs.
 func (c *Client) ReportSplit(ctx context.Context, bundle *promise.Bundle, tx, other *types.Transaction) error {
+	return c.ReportLostSplit(ctx, bundle, tx, other, nil)
+}
+
+// ReportLostSplit is ReportSplit for a transaction whose promise an override of the sequencers has lost. missing is a leg of
+// the bundle that has not landed, and replacement the transaction in a final block that has taken its nonce.
+func (c *Client) ReportLostSplit(ctx context.Context, bundle *promise.Bundle, tx, missing, replacement *types.Transaction) error {
+	split, err := c.locate(ctx, tx)
+	if err != nil {
+		return err
+	}
+	split["bundle"] = hexutil.Bytes(bundle.AppendPacked(nil))
+	if missing != nil {
+		if split["otherTx"], err = rawOf(missing); err != nil {
+			return err
+		}
+	}
+	if replacement != nil {
+		if split["replacement"], err = c.locate(ctx, replacement); err != nil {
+			return err
+		}
+	}
+	return c.nodes.write(ctx, nil, "keelhaul_reportSplit", split)
+}
+
+// locate returns a transaction with its position, as a report has them.
+func (c *Client) locate(ctx context.Context, tx *types.Transaction) (map[string]any, error) {
 	chain, known := c.Network().ChainByID(tx.ChainId().Uint64())
 	if !known {
-		return fmt.Errorf("%w: the transaction is for chain %s", ErrUnknownChain, tx.ChainId())
+		return nil, fmt.Errorf("%w: the transaction is for chain %s", ErrUnknownChain, tx.ChainId())
 	}
 	var included *struct{ BlockNumber, TransactionIndex hexutil.Uint64 }
 	accept := func(text json.RawMessage) error { return json.Unmarshal(text, &included) }
 	if err := c.gateways.callOne(ctx, chainRead(chain.Name, "eth_getTransactionReceipt"), accept, tx.Hash()); err != nil {
-		return err
+		return nil, err
 	}
 	if included == nil {
-		return fmt.Errorf("%w: transaction %s is in no block of %s", ErrNoSplit, tx.Hash(), chain.Name)
+		return nil, fmt.Errorf("%w: transaction %s is in no block of %s", ErrNoSplit, tx.Hash(), chain.Name)
 	}
-	split := map[string]any{
-		"bundle": hexutil.Bytes(bundle.AppendPacked(nil)), "blockNumber": included.BlockNumber, "position": included.TransactionIndex,
+	raw, err := rawOf(tx)
+	return map[string]any{"tx": raw, "blockNumber": included.BlockNumber, "position": included.TransactionIndex}, err
+}
+
+func rawOf(tx *types.Transaction) (hexutil.Bytes, error) {
+	raw, err := tx.MarshalBinary()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	for name, tx := range map[string]*types.Transaction{"tx": tx, "otherTx": other} {
-		if tx == nil {
-			continue
-		}
-		raw, err := tx.MarshalBinary()
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrMalformed, err)
-		}
-		split[name] = hexutil.Bytes(raw)
-	}
-	return c.nodes.write(ctx, nil, "keelhaul_reportSplit", split)
+	return raw, nil
 }

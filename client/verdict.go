@@ -103,7 +103,7 @@ func (r *Record) isRecordedSoon(ctx context.Context, receipt *promise.Receipt) b
 }
 
 // WaitVerdict waits until the promise is Honored or Broken, or ctx ends. It also waits through outages. Unless the
-// promise is seen in the record within three seconds, WaitVerdict claims it. A claim must be made within minutes, so
+// promise is seen in the record within three seconds, WaitVerdict claims it. A claim may be possible only for minutes, so
 // wait for all your receipts at the same time, and not for one after another.
 func (r *Record) WaitVerdict(ctx context.Context, receipt *promise.Receipt) (Verdict, error) {
 	w, leave := r.feed.join(ctx, &receipt.Promise)

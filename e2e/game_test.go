@@ -272,7 +272,7 @@ func TestTheOperatorsCommands(t *testing.T) {
 	// The operator signs a promise, hides the promise, and tries to withdraw all collateral.
 	f := newForger(t, front, g.Config, "sequencer-1", 0, 160)
 	hidden := f.promise(1000, 30)
-	f.next = 1 // A receipt lapses only once the record has passed its number.
+	f.next, f.deadline = 1, 0 // A receipt lapses only if the record has passed its number, and its deadline is before release 6.
 	expired := f.promise(1001, 1)
 	g.collateral("withdraw", "100")
 	harness.Eventually(t, "the collateral runs out", func() error {

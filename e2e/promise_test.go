@@ -226,7 +226,7 @@ func testClaims(t *testing.T, g *gateway, network *config.Network) {
 	refused("no_conflict", "keelhaul_reportConflict", r, s, a.address)
 
 	forged := *r
-	forged.Promise.Deadline = 1
+	forged.Promise.Deadline = 0 // Only a deadline before release 6 lapses.
 	refused("invalid_receipt", "keelhaul_claim", forged)
 
 	// With a sequencer's signature the forged receipt is valid, but its claim window closes.

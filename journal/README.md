@@ -80,6 +80,8 @@ A few terms recur:
   changed.
 - [retries-and-lost-legs.md](retries-and-lost-legs.md): Repeats of an old batch share one signature and wait before they
   are declined. A restarted chain holds back its seals while a sequencer still has legs for them.
+- [late-claims.md](late-claims.md): A late claim or split shows its old blocks by Merkle paths, which a member adds, and only a
+  broken promise is opened.
 - [paying-after-a-loss.md](paying-after-a-loss.md): What an override or a successor has lost is paid, and only once.
 - [successors.md](successors.md): Settlement never goes back. Anchors reveal a rollback, and an offline command makes a
   new group or a successor network.

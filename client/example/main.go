@@ -41,7 +41,7 @@ func trade(ctx context.Context, gateways []string, pool common.Address) error {
 			client.Call{Chain: "ferrow", To: pool, Value: big.NewInt(wei)},
 			client.Call{Chain: "quay", To: pool, Value: big.NewInt(wei)}))
 	}
-	// Each receipt must be claimed within minutes if the operator hides it, so none waits for another's verdict.
+	// A receipt that the operator hides can be claimed only while its blocks are kept, so none waits for another's verdict.
 	var waits errgroup.Group
 	for _, swap := range swaps {
 		waits.Go(func() error {

@@ -13,7 +13,8 @@ import (
 
 type claimCmd struct {
 	receiptArg
-	JSON bool `help:"Print the result as JSON: {promiseHash}."`
+	JSON    bool   `help:"Print the result as JSON: {promiseHash}."`
+	Archive string `placeholder:"URL" help:"An archive oracle of your own, for an old receipt whose blocks the network's nodes have pruned."`
 	nodeFlags
 }
 
@@ -22,7 +23,12 @@ func (c *claimCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := record.Claim(ctx, receipt); err != nil {
+	if c.Archive == "" {
+		err = record.Claim(ctx, receipt)
+	} else {
+		err = record.ClaimWithArchive(ctx, receipt, client.NewRecord(c.Archive))
+	}
+	if err != nil {
 		return err
 	}
 	p := &receipt.Promise

@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/types"
+
 	"github.com/keelhaul/keelhaul/client"
 )
 
 type reportSplitCmd struct {
-	Tx      signedTxs `required:"" placeholder:"HEX" help:"The bundle's signed transactions, in order. Also give the terms that they were signed for."`
-	OtherTx signedTx  `placeholder:"HEX" help:"A transaction that was promised in place of one of them."`
+	Tx          signedTxs `required:"" placeholder:"HEX" help:"The bundle's signed transactions, in order. Also give the terms that they were signed for."`
+	OtherTx     signedTx  `xor:"other" placeholder:"HEX" help:"A transaction that was promised in place of one of them."`
+	Replacement signedTx  `xor:"other" placeholder:"HEX" help:"If an override has lost the promise: the final transaction that has taken the nonce of one of them."`
 	limitFlags
 	nodeFlags
 }
@@ -32,9 +35,15 @@ func (c *reportSplitCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	other := c.OtherTx.tx
+	if c.Replacement.tx != nil {
+		if other = legWithNonceOf(c.Replacement.tx, request.Txs); other == nil {
+			return errors.New("no --tx has the sender, the chain and the nonce of --replacement")
+		}
+	}
 	var refusals []error
 	for i, tx := range request.Txs {
-		switch err := gateways.ReportSplit(ctx, bundle, tx, c.OtherTx.tx); {
+		switch err := gateways.ReportLostSplit(ctx, bundle, tx, other, c.Replacement.tx); {
 		case err == nil:
 			fmt.Printf("Leg %d was included without its bundle or its terms. The penalty is paid.\n", i)
 		case errors.Is(err, client.ErrNoSplit):
@@ -47,4 +56,17 @@ func (c *reportSplitCmd) Run(ctx context.Context) error {
 		return nil
 	}
 	return errors.Join(refusals...)
+}
+
+// legWithNonceOf returns the leg whose nonce a transaction has taken, or nil.
+func legWithNonceOf(tx *types.Transaction, legs []*types.Transaction) *types.Transaction {
+	signer := types.LatestSignerForChainID(tx.ChainId())
+	sender, _ := signer.Sender(tx)
+	for _, leg := range legs {
+		// The signer takes no leg of another chain.
+		if legSender, err := signer.Sender(leg); err == nil && legSender == sender && leg.Nonce() == tx.Nonce() {
+			return leg
+		}
+	}
+	return nil
 }

@@ -48,7 +48,7 @@ var methodsByParams = map[string]string{
 	`"0x1"`: `eth_getFilterChanges eth_getFilterLogs eth_uninstallFilter eth_unsubscribe keelhaul_unsubscribe
 		keelhaul_getFinalBlock keelhaul_getPromiseLog keelhaul_getVerdict keelhaul_getVerdicts keelhaul_hasReached keelhaul_isIndexedFrom`,
 	`{}`: `eth_sendBundle keelhaul_claim keelhaul_mergeFilter keelhaul_payout keelhaul_promise keelhaul_quote
-		keelhaul_readFilter keelhaul_reportConflict keelhaul_reportSplit`,
+		keelhaul_getExcerpt keelhaul_readFilter keelhaul_reportConflict keelhaul_reportSplit`,
 }
 
 // methods yields each method with its parameters.

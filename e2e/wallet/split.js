@@ -1,7 +1,8 @@
-// This script reports that the first of a bundle's transactions was included alone.
+// This script reports that the first of a bundle's two transactions was included alone. A third is the other's replacement.
 import { bundleOf, keelhaulActions } from '@keelhaul/sdk'
 import { createClient, http } from 'viem'
 
-const [gateway, penalty, ...txs] = process.argv.slice(2)
+const [gateway, penalty, tx, otherTx, replacement] = process.argv.slice(2)
 const { keelhaul } = createClient({ transport: http(gateway) }).extend(keelhaulActions())
-await keelhaul.reportSplit({ tx: txs[0], bundle: await bundleOf({ txs, penalty: BigInt(penalty) }) })
+const bundle = await bundleOf({ txs: [tx, otherTx], penalty: BigInt(penalty) })
+await keelhaul.reportSplit(replacement ? { tx, bundle, otherTx, replacement } : { tx, bundle })

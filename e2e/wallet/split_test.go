@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/e2e/harness"
@@ -32,6 +32,13 @@ func buildSplitter(t *testing.T) string {
 	return binary
 }
 
+// refusedBundle sends a bound bundle whose second leg cannot be paid for, so that the operator is left with its first.
+func refusedBundle(t *testing.T, c *client.Client, victim *user) ([]*types.Transaction, client.Options) {
+	chains, options := c.Network().Chains, client.Options{Penalty: big.NewInt(1e16)}
+	return c.Pipeline(t.Context(), victim.key).Send(options,
+		client.Call{Chain: chains[0].Name}, client.Call{Chain: chains[1].Name, Value: genesis.Ether(5000).ToBig()}).Txs(), options
+}
+
 // TestAnOperatorWhoIncludesABoundLegAlonePaysOnce reports one split with the command and with both clients (G48).
 func TestAnOperatorWhoIncludesABoundLegAlonePaysOnce(t *testing.T) {
 	t.Parallel()
@@ -39,21 +46,13 @@ func TestAnOperatorWhoIncludesABoundLegAlonePaysOnce(t *testing.T) {
 	ctx, victim := t.Context(), newUser(t, network)
 	c, err := client.Dial(ctx, network.Gateway(0))
 	must(t, err)
-	// The second leg cannot be paid for, so the bundle is refused, and the operator is left with its first.
-	chains, options := c.Network().Chains, client.Options{Penalty: big.NewInt(1e16)}
-	txs := c.Pipeline(ctx, victim.key).Send(options,
-		client.Call{Chain: chains[0].Name}, client.Call{Chain: chains[1].Name, Value: genesis.Ether(5000).ToBig()}).Txs()
+	txs, options := refusedBundle(t, c, victim)
 	alone, err := c.Promise(ctx, txs[:1], client.Options{})
 	must(t, err)
 	_, err = c.WaitVerdict(ctx, alone)
 	must(t, err)
 
-	var raw []string
-	for _, tx := range txs {
-		encoded, err := tx.MarshalBinary()
-		must(t, err)
-		raw = append(raw, hexutil.Encode(encoded))
-	}
+	raw := []string{hexOf(t, txs[0]), hexOf(t, txs[1])}
 	out := run(t, harness.Binary, "report-split", "--url", network.Gateway(0), "--tx", raw[0], "--tx", raw[1], "--penalty", "0.01")
 	if !strings.HasPrefix(out, "Leg 0 was included without") {
 		t.Error(out)

@@ -40,6 +40,34 @@ type Action struct {
 	// Tag tells apart two callers that have signed equal payouts, of which only one takes effect. Only a payout has one,
 	// from release 5 on. A payout without a tag counts as done if an equal one is, whatever its tag.
 	Tag uint64 `rlp:"optional"`
+	// Excerpts show the old blocks on which a late claim or split rests, from release 6 on.
+	Excerpts []Excerpt `rlp:"optional"`
+}
+
+// NeedsRelease6 reports whether the action has a part that earlier releases cannot decode, and so skip.
+func (a *Action) NeedsRelease6() bool {
+	return a.Excerpts != nil || (a.Split != nil && a.Split.Replacement != nil)
+}
+
+// maxBytes limits the action's encoding.
+func (a *Action) maxBytes() int {
+	switch {
+	case a.Split != nil && a.NeedsRelease6():
+		return MaxLongActionBytes
+	case a.Split != nil || (a.OperatorTx != nil && a.OperatorTx.Kind == ReturnBalances):
+		return MaxSplitBytes
+	case a.Excerpts != nil:
+		return MaxActionBytes + MaxExcerptBytes
+	}
+	return MaxActionBytes
+}
+
+// CheckSize returns a refusal if the action is too long for a block.
+func (a *Action) CheckSize() error {
+	if len(a.Encode()) > a.maxBytes() {
+		return errLongAction
+	}
+	return nil
 }
 
 // RulesOutOperatorTx is refusal.RulesOutAction for an operator transaction, which is malformed also for causes that pass.
@@ -126,19 +154,19 @@ func NewTag() uint64 { return rand.Uint64() | 1 }
 // Encode returns the action as a block holds it.
 func (a *Action) Encode() []byte { return Encode(a) }
 
-var errLongAction = refusal.Malformed.Because("an action takes at most %d bytes, and a split %d", MaxActionBytes, MaxSplitBytes)
+var errLongAction = refusal.Malformed.Because("an action takes at most %d bytes, a split %d, and excerpts %d more",
+	MaxActionBytes, MaxSplitBytes, MaxExcerptBytes)
 
 // DecodeAction reads what Encode wrote.
 func DecodeAction(encoded []byte) (*Action, error) {
-	if len(encoded) > MaxSplitBytes {
+	if len(encoded) > MaxLongActionBytes {
 		return nil, errLongAction
 	}
 	a := new(Action)
 	if err := rlp.DecodeBytes(encoded, a); err != nil {
 		return nil, refusal.Malformed.Because("not an action: %v", err)
 	}
-	mayBeLong := a.Split != nil || (a.OperatorTx != nil && a.OperatorTx.Kind == ReturnBalances)
-	if len(encoded) > MaxActionBytes && !mayBeLong {
+	if len(encoded) > a.maxBytes() {
 		return nil, errLongAction
 	}
 	set := 0
@@ -147,7 +175,7 @@ func DecodeAction(encoded []byte) (*Action, error) {
 			set++
 		}
 	}
-	if set != 1 || (a.Tag != 0 && a.Payout == nil) {
+	if set != 1 || (a.Tag != 0 && a.Payout == nil) || (a.Excerpts != nil && a.Claim == nil && a.Split == nil) {
 		return nil, refusal.Malformed.Because("an action is one claim, conflict, payout, split or operator transaction")
 	}
 	return a, nil

@@ -2,7 +2,8 @@
 // specification.
 //
 // block.go encodes blocks, and action.go the actions in them. verdicts.go has the types of the results that the package
-// rules derives from a block. chunk.go has the length prefix that archives and the record stream use.
+// rules derives from a block. tree.go and excerpt.go have the Merkle tree by which a late claim shows an old block.
+// chunk.go has the length prefix that archives and the record stream use.
 //
 // Invariants:
 //   - A block's hash covers all its bytes and, through its parent's hash, the whole record back to the genesis.

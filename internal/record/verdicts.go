@@ -22,6 +22,8 @@ type BlockVerdicts struct {
 	Tracked []PromiseOutcome `rlp:"optional"`
 	// Movements lists every change of a balance, once release 3 is in force.
 	Movements []Movement `rlp:"optional"`
+	// Tree is the block's place in the record's tree, from release 6 on.
+	Tree *TreePlace `rlp:"optional,nil"`
 }
 
 // HonoredInLog returns Honored without the promises of Tracked, so that each sequence number in the result stands for

@@ -35,6 +35,8 @@ func SubmitTimeout(g *genesis.Genesis) time.Duration {
 type actionAPI struct {
 	store   *verdictstore.Store
 	queries *query.Service
+	// oracles are asked for the excerpts of blocks that this member lacks.
+	oracles query.Caller
 	timeout time.Duration // see SubmitTimeout
 	// forward passes an action to the leader. The action may be lost on the way.
 	forward func(context.Context, *protocol.ForwardedAction)
@@ -52,10 +54,11 @@ func (api *actionAPI) methods() jsonrpc.Methods {
 
 func (api *actionAPI) claim(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var receipt promise.Receipt
-	if err := p.Bind(&receipt); err != nil {
+	var excerpts *[]record.Excerpt
+	if err := p.Bind(&receipt, &excerpts); err != nil {
 		return nil, err
 	}
-	if err := api.submit(ctx, &record.Action{Claim: &receipt}); err != nil {
+	if err := api.submit(ctx, withExcerpts(&record.Action{Claim: &receipt}, excerpts)); err != nil {
 		return nil, err
 	}
 	return receipt.Promise.Hash(), nil
@@ -71,13 +74,22 @@ func (api *actionAPI) reportConflict(ctx context.Context, p jsonrpc.Params) (any
 
 func (api *actionAPI) reportSplit(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var split record.Split
-	if err := p.Bind(&split); err != nil {
+	var excerpts *[]record.Excerpt
+	if err := p.Bind(&split, &excerpts); err != nil {
 		return nil, err
 	}
 	if len(split.OtherTx) > ethtx.MaxBytes {
 		return nil, refusal.TooLarge.Because("otherTx has %d bytes", len(split.OtherTx))
 	}
-	return true, api.submit(ctx, &record.Action{Split: &split})
+	return true, api.submit(ctx, withExcerpts(&record.Action{Split: &split}, excerpts))
+}
+
+// withExcerpts adds the excerpts that a caller has brought from an archive of its own, if any.
+func withExcerpts(action *record.Action, excerpts *[]record.Excerpt) *record.Action {
+	if excerpts != nil && len(*excerpts) > 0 {
+		action.Excerpts = *excerpts
+	}
+	return action
 }
 
 func (api *actionAPI) operatorTx(ctx context.Context, p jsonrpc.Params) (any, error) {
@@ -137,7 +149,7 @@ func (api *actionAPI) submit(ctx context.Context, action *record.Action) error {
 	isForwarded := false
 	for round := 0; ; round++ {
 		head := api.store.Head()
-		done, err := api.queries.Check(ctx, action)
+		done, err := api.queries.CheckWithExcerpts(ctx, action, api.oracles)
 		switch {
 		case err == nil && done:
 			return nil

@@ -69,7 +69,7 @@ func (q *actionQueue) lineWithMost(count func(actionLine) int) (index int) {
 // maxLongActions bounds the queued long actions. Each client may have one, and a lot decides among too many clients.
 const maxLongActions = 8
 
-// isLong reports whether an action exceeds record.MaxActionBytes, as only splits and lists of balances may.
+// isLong reports whether an action exceeds record.MaxActionBytes, as only splits, late claims and lists of balances may.
 func isLong(action []byte) bool { return len(action) > record.MaxActionBytes }
 
 func (line actionLine) longActions() int {

@@ -141,7 +141,7 @@ func (m *Member) gather(now time.Time, from string, message any) {
 	case *protocol.PostBlocks:
 		m.takePost(from, message)
 	case *protocol.ForwardedAction:
-		if len(message.Action) <= record.MaxSplitBytes {
+		if len(message.Action) <= record.MaxLongActionBytes {
 			m.actions.add(message.Client, message.Action)
 		}
 	case *protocol.WantSettlementStatus:

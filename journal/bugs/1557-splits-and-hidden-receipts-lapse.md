@@ -1,10 +1,7 @@
 # 1557. Splits and hidden receipts must be reported within minutes
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** an independent check, by reading
-- **Kind:** loss
-- **Known issue:** A split, or a hidden receipt whose number another promise has, must be reported within minutes (G37,
-  G48).
 - **How it showed:** A lost or hidden receipt lapsed after 300 blocks, and a split after 390, or at an override. On a quiet
   chain, a split lapsed before it could be reported. It was also reported as 1519.
 - **Cause:** The rules look back only so far.
@@ -14,13 +11,18 @@
   We also paid splits across an override, and deducted them from a later claim. That attempt was undone: the record has only
   hashes, so it cannot tell a split from a whole bundle whose promise is lost. Any user who withheld its receipt was paid
   for a bundle that an honest operator had kept.
-- **Cost:** Blocks whose statements come late stay longer in the checkpoints. Three tests of expiry now use a number that the record
-  has passed.
-- **Test:** `TestAReceiptWhoseNumberTheRecordHasNotReachedDoesNotLapse` and
-  `TestASplitOnAQuietChainDoesNotLapseBeforeItCanBeReported` failed before the fix.
-  `TestASplitBeforeAnOverrideIsPaid` and `TestAHiddenReceiptWithAnotherPromisesNumberDoesNotLapse` are expected to fail.
-- **Still open:** A receipt whose number a dishonest operator has given to another promise, and a split that could be
-  reported, keep their windows. To tell them from promises that were kept, every oracle needs the record of that time, which
-  is 4 TB for a week at full load. Claims that carry their own proof would need another format of blocks. A dishonest
-  operator can still use up the limit on unstated splits, without which a chain could take all collateral. A split across an
-  override is not paid.
+  From release 6 on, [late claims](../late-claims.md) and splits carry excerpts of their old blocks, and a split across an
+  override is paid once a missing leg's nonce is shown to be spent.
+- **Cost:** Blocks whose statements come late stay longer in the checkpoints. Each busy block takes 17 ms more to judge, and each
+  block's verdicts about 500 bytes more. Four tests of expiry now use a deadline before release 6, or a key's last block.
+- **Test:** `TestAHiddenReceiptWithAnotherPromisesNumberDoesNotLapse` and `TestASplitBeforeAnOverrideIsPaid` were expected to fail
+  before. `TestLateClaimsPayExactlyTheBrokenPromisesThatWereNotPaid`, `TestASplitIsPaidOnceLongAfterItsWindow`,
+  `TestOldReceiptsAndSplitsArePaidFromAnArchive`, `TestASplitAcrossAnOverrideIsPaidOnce`,
+  `TestAReceiptWhoseNumberTheRecordHasNotReachedDoesNotLapse`, `TestASplitOnAQuietChainDoesNotLapseBeforeItCanBeReported`
+- **Limit:** Four cases remain, and in each the record is the same as in one that must not be paid.
+  1. No node has the blocks. A kept promise and a broken one then leave the same state.
+  2. The key is retired, or is a predecessor's. Its thief can sign the very same receipt, and could then drain every deposit for ever.
+  3. Across an override, no missing leg's nonce is spent. The record has only hashes, and a sender can sign one leg twice. So a
+     bundle that landed whole can be shown with a leg whose hash is nowhere.
+  4. Splits without a statement have reached their limit. A chain that fills a position itself posts the same block as one that
+     an operator has sent the leg.

@@ -764,7 +764,7 @@ The command removes the last three from a bug that is no longer open.
 | 1535 | [Requests are refused for 25 s after a stall](1535-requests-are-refused-for-25-s-after-a.md) | limit |
 | 1553 | [The operator states a leaving chain's balances, and users cannot leave by themselves](1553-operator-states-a-leaving-chains-balances.md) | open |
 | 1555 | [Ether that a successor counts as an advance exists twice](1555-an-advance-exists-twice.md) | partly fixed |
-| 1557 | [Splits and hidden receipts must be reported within minutes](1557-splits-and-hidden-receipts-lapse.md) | partly fixed |
+| 1557 | [Splits and hidden receipts must be reported within minutes](1557-splits-and-hidden-receipts-lapse.md) | fixed |
 | 1558 | [A binding is ignored until release 3 is in force](1558-a-binding-is-ignored-until-release-3-is.md) | fixed |
 | 1559 | [A promise that was pruned looked like none](1559-pruned-promise-reads-null.md) | fixed |
 | 1562 | [`keelhaul send` left its bundles unbound](1562-send-leaves-bundles-unbound.md) | fixed |

@@ -96,7 +96,7 @@ export type KeelhaulActions = {
   getVerdict(parameters: { receipt: Receipt }): Promise<Verdict>
   /**
    * Waits until the promise is honored or broken, also through outages. Unless the promise is seen in the settlement
-   * record within three seconds, this method claims it. A claim must be made within minutes, so wait for all your
+   * record within three seconds, this method claims it. A claim may be possible only for minutes, so wait for all your
    * receipts at the same time, and not for one after another.
    */
   waitForVerdict(parameters: { receipt: Receipt; signal?: AbortSignal }): Promise<Verdict>
@@ -187,7 +187,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       getVerdict: withReason(({ receipt }) => record.verdict(receipt), ['receipt']),
       waitForVerdict: withReason((p) => record.waitForVerdict(p.receipt, p.signal), ['receipt', 'signal']),
       claim: withReason(({ receipt }) => record.claim(receipt), ['receipt']),
-      reportSplit: withReason(async (p) => reportSplit(pool, recordPool, await gateways.network(), p), ['tx', 'bundle', 'otherTx']),
+      reportSplit: withReason(async (p) => reportSplit(pool, recordPool, await gateways.network(), p), ['tx', 'bundle', 'otherTx', 'replacement']),
       getBalance: withReason(({ address }) => record.balance(address), ['address']),
       payout: withReason(async ({ account = client.account, ...options }) => {
         if (account?.type !== 'local') throw new KeelhaulError('malformed', 'payout needs a local account')

@@ -65,8 +65,8 @@ var reasons = [Count]struct {
 	},
 	ClaimExpired: {
 		"claim_expired", WrongRequest,
-		"a receipt must be claimed by its deadline plus the claim window",
-		"The receipt's claim window has closed.",
+		"after its claim window, a receipt counts only if it is broken, its blocks are kept and its key is in use",
+		"The receipt's claim window has closed, and no [late claim](record.md#late-claims) is owed or possible. The message says which.",
 	},
 	NoConflict: {
 		"no_conflict", WrongRequest,

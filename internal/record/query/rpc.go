@@ -33,6 +33,7 @@ func (q *Service) Methods() jsonrpc.Methods {
 		"keelhaul_getPayouts":         q.getPayouts,
 		"keelhaul_getTransit":         q.getTransit,
 		"keelhaul_collateral":         q.collateral,
+		"keelhaul_getExcerpt":         q.getExcerpt,
 		"keelhaul_getChains":          q.getChains,
 		"keelhaul_getFinalBlock":      q.getFinalBlock,
 		"keelhaul_getSigners":         q.getSigners,

@@ -31,6 +31,9 @@ func (s *State) Check(a *record.Action, history History) (done bool, err error) 
 		if _, wasTracked := history.Forgotten(a.Claim.Promise.Hash()); wasTracked {
 			return true, nil
 		}
+		if s.Tree != nil && isStated(&a.Claim.Promise, history) { // That saves the work of finding excerpts.
+			return true, nil
+		}
 	}
 	return done, err
 }
@@ -39,14 +42,14 @@ func (s *State) Check(a *record.Action, history History) (done bool, err error) 
 // that signed the action's receipts.
 func (e *evidence) check(a *record.Action) (by issuer, done bool, err error) {
 	switch {
+	case a.NeedsRelease6() && e.Tree == nil:
+		err = errNeedsRelease6
 	case a.Claim != nil:
-		if by, err = e.verify(a.Claim); err == nil {
-			done, err = e.checkClaim(by, a.Claim)
-		}
+		by, _, done, err = e.checkAnyClaim(a)
 	case a.Conflict != nil:
 		return e.checkConflict(a.Conflict)
 	case a.Split != nil:
-		_, done, err = e.checkSplit(a.Split)
+		_, done, err = e.checkSplit(a)
 	case a.Payout != nil:
 		done, err = e.checkPayout(a.Payout, a.Tag)
 	default:
@@ -55,7 +58,18 @@ func (e *evidence) check(a *record.Action) (by issuer, done bool, err error) {
 	return by, done, err
 }
 
-// checkClaim is check for the claim of a valid receipt.
+// checkAnyClaim is check for a claim. If that is late, it also returns the legs that its excerpts show as missed.
+func (e *evidence) checkAnyClaim(a *record.Action) (by issuer, shownMissed uint16, done bool, err error) {
+	if by, err = e.verify(a.Claim); err != nil {
+		return by, 0, false, err
+	}
+	if done, err = e.checkClaim(by, a.Claim); err != nil && by == thisNetwork && e.Tree != nil {
+		shownMissed, err = e.checkLateClaim(a)
+	}
+	return by, shownMissed, done, err
+}
+
+// checkClaim is check for the claim of a valid receipt, as long as its window is open.
 func (e *evidence) checkClaim(by issuer, r *promise.Receipt) (done bool, err error) {
 	if by != thisNetwork {
 		return e.checkOldClaim(by, r)
@@ -228,18 +242,21 @@ func (s *State) RetiredSigners(yield func(address common.Address, lastDeadline u
 // malformed, not valid or done already.
 func (a *blockApplier) applyAction(encoded []byte) {
 	action, err := record.DecodeAction(encoded)
-	if err != nil {
+	switch {
+	case err != nil || (action.NeedsRelease6() && a.Tree == nil):
 		return
-	}
-	if action.Split != nil {
-		a.applySplit(action.Split)
+	case action.Split != nil:
+		a.applySplit(action)
+		return
+	case action.Claim != nil:
+		if by, shownMissed, done, err := a.checkAnyClaim(action); !done && err == nil {
+			a.claim(by, action.Claim).shownMissed = shownMissed
+		}
 		return
 	}
 	by, done, err := a.check(action)
 	switch {
 	case done || err != nil:
-	case action.Claim != nil:
-		a.claim(by, action.Claim)
 	case action.Conflict != nil:
 		a.applyConflict(by, action.Conflict)
 	case action.Payout != nil:
@@ -253,18 +270,19 @@ func (a *blockApplier) applyAction(encoded []byte) {
 
 // claim opens a promise whose claim has been checked. A predecessor's promise is judged in the same block, and if it is
 // broken, it is charged to that predecessor's fund at once, so that the block's other claims see what is left.
-func (a *blockApplier) claim(by issuer, r *promise.Receipt) {
+func (a *blockApplier) claim(by issuer, r *promise.Receipt) *trackedPromise {
 	if by != thisNetwork {
 		a.presumePaid(by, &r.Promise)
 	}
 	t := a.track(&r.Promise, false)
 	t.Issuer, t.IsUnstated = by, a.Release() >= genesis.Release5
 	if by == thisNetwork || a.isTrusted(by, r) {
-		return
+		return t
 	}
 	if missed, _ := a.missedInEstate(by, &r.Promise); missed != 0 {
 		a.Funds[by-1].Sub(&a.Funds[by-1], &t.Verdict.Penalty)
 	}
+	return t
 }
 
 // applyConflict claims both receipts of a conflict, so that their holders are paid first, and adds a pending slash.

@@ -66,6 +66,7 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	s.Recorded = b.First + promise.Sequence(b.Count) - 1
 	a := &blockApplier{evidence: evidence{State: s, history: history, block: b, now: b.Number}, changes: s.beginPage()}
 
+	reaches := a.reachesBefore(b.First > expected)
 	a.applyRollups(b) // step 1
 	a.noteSkip(expected)
 	a.applyStatements(b) // step 2
@@ -88,6 +89,8 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	if a.err != nil {
 		return nil, fmt.Errorf("judge block %d: %w", b.Number, a.err)
 	}
+
+	a.growTree(reaches)
 
 	// Step 7: the digest.
 	verdicts := &a.verdicts
@@ -243,7 +246,7 @@ func (a *blockApplier) judgeOpen() {
 		reserved := in.Uint() == 1
 		in.Statement(&p, sequence)
 		if a.due(p.Deadline, p.Legs) {
-			a.judge(&p, reserved, false, thisNetwork)
+			a.judge(&p, a.missed(&p), reserved, false, thisNetwork)
 		} else {
 			stillOpen = append(stillOpen, before[:len(before)-len(in.Rest)]...)
 		}
@@ -258,7 +261,8 @@ func (a *blockApplier) judgeTracked() {
 		p := &t.Promise
 		if t.Verdict.JudgedAt == 0 && a.isDue(t) {
 			t.Verdict.JudgedAt = a.Height
-			t.Verdict.Missed = a.judge(p, t.Reserved, t.IsUnstated, t.Issuer)
+			t.Verdict.Missed = a.missedOf(t)
+			a.judge(p, t.Verdict.Missed, t.Reserved, t.IsUnstated, t.Issuer)
 			if t.Verdict.Missed == 0 {
 				a.verdicts.Tracked = append(a.verdicts.Tracked, record.PromiseOutcome{
 					Sequence: p.Sequence, PromiseHash: t.Verdict.PromiseHash, Beneficiary: p.Beneficiary,
@@ -288,20 +292,27 @@ func (s *State) isDue(t *trackedPromise) bool {
 	return s.Height >= s.lookback || !slices.ContainsFunc(t.Promise.Legs, isAwaited)
 }
 
-// judge gives one due promise its verdict (step 4), and pays the penalty if the promise is broken. It returns a bit for
-// each leg that was not kept.
-func (a *blockApplier) judge(p *promise.Promise, reserved, isUnstated bool, by issuer) (missed uint16) {
+// missedOf is missed for a tracked promise, which may be a predecessor's, or have been claimed late.
+func (a *blockApplier) missedOf(t *trackedPromise) (missed uint16) {
+	switch {
+	case t.shownMissed != 0:
+		missed = t.shownMissed
+	case t.Issuer == thisNetwork:
+		missed = a.missed(&t.Promise)
+	default:
+		missed, _ = a.missedInEstate(t.Issuer, &t.Promise)
+	}
+	return missed
+}
+
+// judge gives one due promise its verdict (step 4), and pays the penalty if it has missed a leg.
+func (a *blockApplier) judge(p *promise.Promise, missed uint16, reserved, isUnstated bool, by issuer) {
 	a.Pending--
 	a.Ledger.Close(cappedPenalty(p), reserved)
-	if by == thisNetwork {
-		missed = a.missed(p)
-	} else {
-		missed, _ = a.missedInEstate(by, p)
-	}
 	if missed == 0 {
 		a.Honored++
 		a.verdicts.Honor(p.Sequence)
-		return 0
+		return
 	}
 	hash := p.Hash()
 	// No chain is to blame for a promise that the operator has lost or made up, or that a recovery may have undone.
@@ -309,7 +320,11 @@ func (a *blockApplier) judge(p *promise.Promise, reserved, isUnstated bool, by i
 	if !isUnstated && !isInherited {
 		a.chargeSureties(p, missed)
 	}
-	paid := a.payPenalty(by, hash, p)
+	unpaid := p
+	if isUnstated || by != thisNetwork {
+		unpaid = a.deductSplits(p, missed)
+	}
+	paid := a.payPenalty(by, hash, unpaid)
 	if by == thisNetwork {
 		a.notePaid(record.Verdict{Sequence: p.Sequence, PromiseHash: hash, Penalty: cappedPenalty(p), JudgedAt: a.Height, Missed: missed})
 	}
@@ -318,7 +333,6 @@ func (a *blockApplier) judge(p *promise.Promise, reserved, isUnstated bool, by i
 	a.verdicts.Broken = append(a.verdicts.Broken, record.PromiseOutcome{
 		Sequence: p.Sequence, PromiseHash: hash, Beneficiary: p.Beneficiary, Paid: paid, Missed: missed,
 	})
-	return missed
 }
 
 // carryOutSlashes is step 5. A slash waits until both its promises are due, so that their penalties are paid before

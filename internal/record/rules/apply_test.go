@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
@@ -165,7 +166,15 @@ func TestAPromiseIsPaidOnceInAnyOrderOfStatementAndClaims(t *testing.T) {
 }
 
 func TestForgedForeignAndExpiredReceiptsAreRefused(t *testing.T) {
-	g := rulestest.SmallGame(t)
+	// From release 6 on, a receipt lapses only a claim window after the last deadline for which its key is registered.
+	for release, lastBlock := range map[genesis.Release]uint64{genesis.Release5: 2 + 5, genesis.Release6: 1 + 15 + 130 + 5} {
+		config := rulestest.SmallGenesis()
+		config.Release = release
+		testRefusedReceipts(t, rulestest.NewGame(t, config, t.TempDir()), lastBlock)
+	}
+}
+
+func testRefusedReceipts(t *testing.T, g *rulestest.Game, lastBlock uint64) {
 	p := g.Promise(10, 2, g.Leg(rulestest.Ferrow, 1, 0, 1))
 	altered := g.ClaimOf(p)
 	forged := &record.Action{Claim: g.Receipt(p, rulestest.UnlistedKey)}
@@ -179,7 +188,7 @@ func TestForgedForeignAndExpiredReceiptsAreRefused(t *testing.T) {
 	g.Body.Actions = [][]byte{nil, []byte("junk"), new(record.Action).Encode()}
 	g.EndBlock(altered, forged, foreign, g.OperatorTxOf(record.RetireSigner, 0, rulestest.AddressOf(rulestest.StandbyKey)))
 	ofRetiredKey := &record.Action{Claim: g.Receipt(p, rulestest.StandbyKey)}
-	g.EndBlocksUntil(6)
+	g.EndBlocksUntil(lastBlock - 1)
 	wantCheck(g, ofRetiredKey, false, nil)
 	g.EndBlock()
 	wantCheck(g, ofRetiredKey, false, refusal.ClaimExpired)

@@ -76,14 +76,17 @@ func (s *State) awaiting(leg *promise.Leg) *finalRollup {
 func (e *evidence) missed(p *promise.Promise) (legs uint16) {
 	for i := range p.Legs {
 		hash, finalAt := e.position(&p.Legs[i])
-		atItsPosition := hash == p.Legs[i].TxHash && hash != (common.Hash{})
-		finalInTime := finalAt <= min(p.Deadline, e.now)
 		stillCounts := finalAt+e.lookback >= e.now || e.awaiting(&p.Legs[i]) != nil
-		if !atItsPosition || !finalInTime || !stillCounts {
+		if !isKept(&p.Legs[i], hash, finalAt, min(p.Deadline, e.now)) || !stillCounts {
 			legs |= 1 << i
 		}
 	}
 	return legs
+}
+
+// isKept reports whether a leg is kept by the hash at its position, in a block that became final at finalAt.
+func isKept(leg *promise.Leg, hash common.Hash, finalAt, deadline uint64) bool {
+	return hash == leg.TxHash && hash != (common.Hash{}) && finalAt <= deadline
 }
 
 // position returns the hash at a leg's promised position, and the settlement block in which the leg's block became

@@ -81,29 +81,6 @@ func TestAReceiptWhoseNumberTheRecordHasNotReachedDoesNotLapse(t *testing.T) {
 	wantPaid(t, g, 2)
 }
 
-func TestAHiddenReceiptWithAnotherPromisesNumberDoesNotLapse(t *testing.T) {
-	g := rulestest.SmallGame(t)
-	hidden := g.Promise(1, 6, g.Leg(ferrow, 1, 0, 1))
-	g.AddStatement(g.Promise(1, 6, g.Leg(ferrow, 1, 0, 2)))
-	g.EndBlocksUntil(100)
-	knownbug.Expect(t, 1557, func() error {
-		_, err := g.Check(g.ClaimOf(hidden), g.Store)
-		return err
-	})
-}
-
-func TestASplitBeforeAnOverrideIsPaid(t *testing.T) {
-	knownbug.Expect(t, 1557, func() error {
-		s := newSwap(splitGame(t, genesis.Release5), 0)
-		seal(ferrow, s)
-		s.Body.First += 1000
-		s.EndBlock()
-		s.passPosition()
-		_, err := s.Check(s.report(0), s.Store)
-		return err
-	})
-}
-
 func TestASuretyRepaysNoLegThatWasLostWithTheSequencers(t *testing.T) {
 	knownbug.Expect(t, 1508, func() error {
 		g := publicGame(t)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
@@ -36,6 +37,8 @@ type statedPositions struct {
 	Spans []statedSpan
 	// FollowsSkip is the next span's.
 	FollowsSkip bool
+	// PaidLate sums the chain's splits that no statement has, and that were shown by excerpts.
+	PaidLate uint256.Int `rlp:"optional"`
 }
 
 // A statedSpan has the positions up to End, from the end of the span before.
@@ -55,6 +58,11 @@ type paidSplit struct {
 	Missed  uint16 // has a bit for each leg of the bundle
 	// UnstatedOn is the leg's chain ID if no statement had the leg, and otherwise 0.
 	UnstatedOn uint64
+
+	// isLate says that the report rests on an excerpt, and bundle is the bundleID of a split across an override. Only the
+	// report's own block needs them.
+	isLate bool
+	bundle common.Hash
 }
 
 // noteSpans ends step 2. hasSkipped says whether sequence numbers were skipped before this block.
@@ -112,11 +120,16 @@ func (s *State) readSplit(split *record.Split) (leg boundLeg, err error) {
 	if leg.index < 0 {
 		return leg, refusal.NoSplit.Because("the transaction is not a leg of its bundle")
 	}
-	leg.Leg = promise.Leg{
-		ChainID: leg.tx.ChainID, BlockNumber: promise.BlockNumber(split.BlockNumber),
-		Position: promise.Position(min(split.Position, genesis.MaxPositions)), TxHash: leg.tx.Hash,
-	}
+	leg.Leg = *legAt(&leg.tx, split.BlockNumber, split.Position)
 	return leg, nil
+}
+
+// legAt returns a transaction as the leg at a position.
+func legAt(tx *ethtx.Tx, block, position hexutil.Uint64) *promise.Leg {
+	return &promise.Leg{
+		ChainID: tx.ChainID, BlockNumber: promise.BlockNumber(block),
+		Position: promise.Position(min(position, genesis.MaxPositions)), TxHash: tx.Hash,
+	}
 }
 
 func isLeg(tx *ethtx.Tx, leg promise.BundleLeg) bool {
@@ -124,59 +137,111 @@ func isLeg(tx *ethtx.Tx, leg promise.BundleLeg) bool {
 }
 
 // checkSplit is check for the report of a split. It also returns the payment that is due.
-func (e *evidence) checkSplit(split *record.Split) (due paidSplit, done bool, err error) {
-	leg, err := e.readSplit(split)
+func (e *evidence) checkSplit(a *record.Action) (due paidSplit, done bool, err error) {
+	leg, err := e.readSplit(a.Split)
 	if err != nil {
 		return due, false, err
 	}
 	due = leg.payment(e.genesis, e.now)
-	if slices.ContainsFunc(e.Splits.Paid, func(p paidSplit) bool { return p.ID == due.ID }) {
+	if e.isPaid(due.ID) || slices.ContainsFunc(e.Splits.Paid, func(p paidSplit) bool { return p.ID == due.ID }) {
 		return due, true, nil
 	}
-	isHeld := e.Release() >= genesis.Release5 && e.awaiting(&leg.Leg) != nil
-	if hash, finalAt := e.position(&leg.Leg); hash != leg.TxHash || (finalAt+e.lookback < e.now && !isHeld) {
-		return due, false, refusal.NoSplit.Because("the transaction is not at that position of a recent final block")
+	finalAt, isLate, err := e.checkIncluded(a, &leg.Leg)
+	if err != nil {
+		return due, false, err
 	}
-	p, span, err := e.statementOf(&leg)
-	switch {
-	case err != nil:
-	case p != nil && leg.isKeptBy(e.genesis, p, split.OtherTx) && p.Deadline <= span.Height+e.lookback:
-		err = refusal.NoSplit.Because("promise %d has the whole bundle on its terms, and is honored or paid", p.Sequence)
-	case p == nil && span.FollowsSkip:
-		err = refusal.NoSplit.Because("the transaction's promise may have been lost in an override; claim its receipt")
-	case p == nil:
-		due.UnstatedOn = leg.ChainID
-		err = e.checkUnstatedLimit(due)
+	span, err := e.statementsPassing(a, &leg)
+	if err != nil {
+		return due, false, err
 	}
-	return due, false, err
+	due.isLate = isLate || span.isLate
+	for p := range span.body.Promises {
+		if !slices.Contains(p.Legs, leg.Leg) {
+			continue
+		}
+		if leg.isKeptBy(e.genesis, p, a.Split.OtherTx) && p.Deadline <= span.height+e.lookback {
+			err = refusal.NoSplit.Because("promise %d has the whole bundle on its terms, and is honored or paid", p.Sequence)
+		}
+		return due, false, err
+	}
+	due.UnstatedOn = leg.ChainID
+	if span.followsSkip {
+		if done, err = e.checkLostSplit(a, &leg, finalAt, &due); done || err != nil {
+			return due, done, err
+		}
+	}
+	return due, false, e.checkUnstatedLimit(due)
 }
 
-// statementOf returns the statement that has a leg, or nil. Positions are promised in order, so it looks only at the
-// block in which the statements passed the leg's position.
-func (e *evidence) statementOf(leg *boundLeg) (*promise.Promise, statedSpan, error) {
+// checkIncluded returns a refusal unless a transaction is at its position in a final block, and otherwise when that became
+// final. isLate says that only an excerpt shows it.
+func (e *evidence) checkIncluded(a *record.Action, leg *promise.Leg) (finalAt uint64, isLate bool, err error) {
+	errAbsent := refusal.NoSplit.Because("the transaction is not at that position of a final block that is still kept")
+	isHeld := e.Release() >= genesis.Release5 && e.awaiting(leg) != nil
+	hash, finalAt := e.position(leg)
+	// The history may have a block beyond the look-back. That can only save the search for an excerpt, which would agree.
+	isKnownAbsent := !e.final(leg) || (finalAt > 0 && hash != leg.TxHash)
+	switch {
+	case hash == leg.TxHash && (finalAt+e.lookback >= e.now || isHeld):
+		return finalAt, false, nil
+	case isKnownAbsent || e.Tree == nil:
+		return 0, false, errAbsent
+	}
+	leaf := e.leafOf(a, record.PositionOf(leg))
+	if leaf == nil {
+		return 0, false, &LackOfExcerpts{[]record.Subject{record.PositionOf(leg)}, errAbsent}
+	} else if leaf.Positions.At(leg.Position) != leg.TxHash {
+		return 0, false, errAbsent
+	}
+	return leaf.Height, true, nil
+}
+
+// passingStatements are consecutive statements of one settlement block, among which is the first that has named a position
+// or a later one of its chain. Positions are promised in order, so no other statement can have a leg there.
+type passingStatements struct {
+	body   *record.Body
+	height uint64
+	// followsSkip is that of statedSpan, and isLate says that only an excerpt shows them.
+	followsSkip, isLate bool
+}
+
+// statementsPassing returns the statements that passed a leg's position.
+func (e *evidence) statementsPassing(a *record.Action, leg *boundLeg) (passing passingStatements, err error) {
 	stated, place := &e.Splits.Chains[leg.chain], protocol.Cursor{Block: leg.BlockNumber, Next: leg.Position}
 	i := slices.IndexFunc(stated.Spans, func(s statedSpan) bool { return place.Compare(s.End) < 0 })
 	switch {
 	case place.Compare(stated.From) < 0, i >= 0 && stated.Spans[i].Height+e.lookback < e.now:
-		return nil, statedSpan{}, refusal.NoSplit.Because("the position was stated too long ago, or before bindings held")
+		return e.excerptPassing(a, leg)
 	case i < 0:
-		return nil, statedSpan{}, refusal.NoSplit.Because("no statement has reached that position yet; report again " +
+		return passing, refusal.NoSplit.Because("no statement has reached that position yet; report again " +
 			"once a later promise on that chain is in the record")
 	}
 	span, block := stated.Spans[i], e.block
 	if block == nil || block.Number != span.Height {
-		var err error
 		if block, err = e.history.Block(span.Height); err != nil {
 			e.err = cmp.Or(e.err, err)
-			return nil, span, err
+			return passing, err
 		}
 	}
-	for p := range block.Promises {
-		if slices.Contains(p.Legs, leg.Leg) {
-			return p, span, nil
-		}
+	return passingStatements{body: &block.Body, height: span.Height, followsSkip: span.FollowsSkip}, nil
+}
+
+// excerptPassing is statementsPassing for statements beyond the look-back.
+func (e *evidence) excerptPassing(a *record.Action, leg *boundLeg) (passing passingStatements, err error) {
+	errTooOld := refusal.NoSplit.Because("the position was stated in a block that is no longer kept, or before bindings held")
+	if e.Tree == nil {
+		return passing, errTooOld
 	}
-	return nil, span, nil
+	subject := record.PositionOf(&leg.Leg)
+	subject.Statement = true
+	leaf := e.leafOf(a, subject)
+	if leaf == nil {
+		return passing, &LackOfExcerpts{[]record.Subject{subject}, errTooOld}
+	} else if leaf.Height < e.Splits.BindsFrom {
+		return passing, errTooOld
+	}
+	before, _ := leaf.Statements.ReachBefore(leg.ChainID)
+	return passingStatements{leaf.Statements.Body(), leaf.Height, before.FollowsSkip, true}, nil
 }
 
 // isKeptBy reports whether a statement has the leg's whole bundle on its terms, as far as the record and otherTx show.
@@ -204,9 +269,7 @@ func (leg *boundLeg) isKeptBy(g *genesis.Genesis, p *promise.Promise, otherTx []
 // sender is paid itself.
 func (leg *boundLeg) payment(g *genesis.Genesis, now uint64) paidSplit {
 	bundle, sender := leg.bundle, leg.tx.From
-	due := paidSplit{
-		ID: crypto.Keccak256Hash(bundle.Hash().Bytes(), sender[:]), Height: now, Payee: sender, Missed: 1<<len(bundle.Legs) - 1,
-	}
+	due := paidSplit{ID: splitID(bundle, sender), Height: now, Payee: sender, Missed: 1<<len(bundle.Legs) - 1}
 	if sender == bundle.Legs[0].Sender {
 		due.Payee = bundle.Beneficiary
 	}
@@ -216,6 +279,10 @@ func (leg *boundLeg) payment(g *genesis.Genesis, now uint64) paidSplit {
 	}
 	due.Penalty = lesser(cmp.Or(bundle.Penalty, bought), *g.MaxPenalty)
 	return due
+}
+
+func splitID(bundle *promise.Bundle, sender common.Address) common.Hash {
+	return crypto.Keccak256Hash(bundle.Hash().Bytes(), sender[:])
 }
 
 // penaltyAt returns the penalty that the leg's own fee buys at a gas price.
@@ -231,28 +298,40 @@ func lesser(a, b uint256.Int) uint256.Int {
 	return slices.MinFunc([]uint256.Int{a, b}, func(a, b uint256.Int) int { return a.Cmp(&b) })
 }
 
-// checkUnstatedLimit refuses a payment that would exceed maxUnstatedPenalties.
+// checkUnstatedLimit refuses a payment that would exceed maxUnstatedPenalties. The late ones of a chain also have that limit
+// for all time, or the chain could stage them unnoticed, and collect for ever after it has left.
 func (e *evidence) checkUnstatedLimit(due paidSplit) error {
+	limit := new(uint256.Int).Mul(e.genesis.MaxPenalty, uint256.NewInt(maxUnstatedPenalties))
+	paidLate := &e.Splits.Chains[e.genesis.ChainByID(due.UnstatedOn)].PaidLate
+	if due.isLate && new(uint256.Int).Add(paidLate, &due.Penalty).Gt(limit) {
+		return refusal.NoSplit.Because("no statement has the transaction, and this chain's limit for late reports of that is used up")
+	}
 	sum := due.Penalty
 	for _, p := range e.Splits.Paid {
 		if p.UnstatedOn == due.UnstatedOn && p.Height+e.lookback >= e.now {
 			sum.Add(&sum, &p.Penalty)
 		}
 	}
-	if sum.Gt(new(uint256.Int).Mul(e.genesis.MaxPenalty, uint256.NewInt(maxUnstatedPenalties))) {
+	if sum.Gt(limit) {
 		return refusal.NoSplit.Because("no statement has the transaction, and this chain's limit for such splits is used up for now")
 	}
 	return nil
 }
 
 // applySplit is step 3 for the report of a split. The payment counts as a broken promise with the sequence number 0.
-func (a *blockApplier) applySplit(split *record.Split) {
-	due, done, err := a.checkSplit(split)
+func (a *blockApplier) applySplit(action *record.Action) {
+	due, done, err := a.checkSplit(action)
 	if done || err != nil {
 		return
 	}
 	a.Splits.Paid = append(a.Splits.Paid, due)
-	if chain := a.genesis.ChainByID(due.UnstatedOn); chain >= 0 {
+	chain := a.genesis.ChainByID(due.UnstatedOn)
+	if chain >= 0 && due.isLate {
+		a.Splits.Chains[chain].PaidLate.Add(&a.Splits.Chains[chain].PaidLate, &due.Penalty)
+	}
+	if due.bundle != (common.Hash{}) { // The operator has lost the statement, so no surety repays it.
+		a.markPaid(due.bundle, due.Missed)
+	} else if chain >= 0 {
 		if rest := a.Transit.Chains[chain].Cover(a.Ledger, due.Penalty); a.Release() >= genesis.Release5 {
 			a.Transit.Chains[chain].Owe(rest)
 		}

@@ -8,8 +8,8 @@
 //   - chains.go adds, changes and removes chains, in steps 3 and 4.
 //   - money.go moves ether between the ledger and the chains, and inclusions.go keeps what the sequencers must learn.
 //   - cashbook.go writes the money part of the State as pages, and paid.go lists what has been paid.
-//   - splits.go judges the reports of split bundles, in step 3.
-//   - skips.go keeps the receipts claimable that an override has lost.
+//   - splits.go judges the reports of split bundles, in step 3, and lostsplits.go those across an override.
+//   - skips.go keeps the receipts claimable that an override has lost, and late.go judges claims beyond every window.
 //   - evidence.go looks legs and statements up in the record, for steps 3 and 4 and for queries.
 //   - successor.go judges a predecessor's receipts, by the inheritance that bequeath.go makes; see docs/recovery.md.
 //
@@ -134,6 +134,8 @@ type savedState struct {
 	// PaidFrom is what PaidSince returns, and LastPage names the cashbook's last page. Both are zero before release 6.
 	PaidFrom uint64  `rlp:"optional"`
 	LastPage page.ID `rlp:"optional"`
+	// Tree is nil until a block has begun under release 6.
+	Tree *record.Tree `rlp:"optional,nil"`
 }
 
 // A Tally counts promises since the genesis.
@@ -178,6 +180,9 @@ type trackedPromise struct {
 	Issuer   issuer `rlp:"optional"`
 	// IsUnstated is true, from release 5 on, while only a claim vouches for the promise.
 	IsUnstated bool `rlp:"optional"`
+	// shownMissed has the legs that the excerpts of a late claim show as missed. Such a promise is judged in the block of
+	// its claim, so no checkpoint needs this.
+	shownMissed uint16
 }
 
 // A slash is a pending slash. A conflict adds it in step 3, and step 5 carries it out.

@@ -1,0 +1,100 @@
+package rules
+
+import (
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// This file judges claims whose windows have closed: see "Late claims" in docs/record.md. The State no longer has their
+// blocks, so they bring excerpts. Only a broken promise is opened, and the paid list keeps it from being opened again.
+
+// A LackOfExcerpts is the refusal of a claim or a split that would be judged if it had more excerpts.
+type LackOfExcerpts struct {
+	Subjects []record.Subject
+	// Refusal is the answer if no node has them.
+	Refusal error
+}
+
+func (e *LackOfExcerpts) Error() string { return e.Refusal.Error() }
+func (e *LackOfExcerpts) Unwrap() error { return e.Refusal }
+
+var errNeedsRelease6 = refusal.Malformed.Because("excerpts and replacements count from release 6 on, which keelhaul admin " +
+	"finish-upgrade starts")
+
+// reachesBefore returns how far the statements have come before the block that is being applied, or nil before release 6.
+// hasSkipped says whether that block skips sequence numbers.
+func (a *blockApplier) reachesBefore(hasSkipped bool) (reaches []record.Reach) {
+	if a.Release() < genesis.Release6 {
+		return nil
+	}
+	if a.Tree == nil {
+		a.Tree = &record.Tree{First: a.Height}
+		a.markEarlierClaims()
+	}
+	hasSkipped = hasSkipped || (a.Splits == nil && a.genesis.Succession != nil)
+	for i := range a.Chains {
+		reach := record.Reach{ChainID: a.genesis.Chains[i].ChainID, Stated: a.Chains[i].Stated}
+		reach.FollowsSkip = hasSkipped || a.followsSkip(i)
+		reaches = append(reaches, reach)
+	}
+	return reaches
+}
+
+// growTree adds the block to the record's tree, once it has been judged.
+func (a *blockApplier) growTree(before []record.Reach) {
+	if a.Tree != nil {
+		a.verdicts.Tree = a.Tree.Add(a.block, before, a.lookback)
+	}
+}
+
+// leafOf returns the leaf that shows a subject, or nil if the action has no valid excerpt of it.
+func (s *State) leafOf(a *record.Action, subject record.Subject) *record.Leaf {
+	for i := range a.Excerpts {
+		if e := &a.Excerpts[i]; e.Leaf.Shows(subject) && s.Tree.Has(e) {
+			return &e.Leaf
+		}
+	}
+	return nil
+}
+
+// checkLateClaim is check for a valid claim of a promise that is not known to be in the record, and whose window has
+// closed. It returns a bit for each leg that was not kept.
+func (e *evidence) checkLateClaim(a *record.Action) (missed uint16, err error) {
+	p := &a.Claim.Promise
+	expired := func(cause string) error {
+		return refusal.ClaimExpired.Because("the window of promise %d closed with settlement block %d, and %s",
+			p.Sequence, e.claimsUntil(p), cause)
+	}
+	switch {
+	case p.Deadline < e.Tree.First: // It may have been paid before the paid list began.
+		return 0, expired("its deadline came before release 6")
+	case a.Claim.Verify(e.domain, e.signersFor(e.now-e.genesis.ClaimWindow)) != nil: // Or a stolen key would bind for ever.
+		return 0, expired("its key is retired")
+	}
+	var lacking []record.Subject
+	for i := range p.Legs {
+		leg := &p.Legs[i]
+		if !e.final(leg) {
+			missed |= 1 << i
+		} else if leaf := e.leafOf(a, record.PositionOf(leg)); leaf == nil {
+			lacking = append(lacking, record.PositionOf(leg))
+		} else if !isKept(leg, leaf.Positions.At(leg.Position), leaf.Height, p.Deadline) {
+			missed |= 1 << i
+		}
+	}
+	switch {
+	case len(lacking) > 0:
+		return 0, &LackOfExcerpts{lacking, expired("no node has kept the blocks of its legs")}
+	case missed == 0:
+		return 0, expired("every leg was kept, so nothing is owed")
+	}
+	return missed, nil
+}
+
+// isStated reports whether the history has a promise's statement, however old that is. No rule may ask this.
+func isStated(p *promise.Promise, history History) bool {
+	logged, _, _ := history.Statement(p.Sequence)
+	return logged != nil && logged.Hash() == p.Hash()
+}

@@ -1,0 +1,135 @@
+package rules_test
+
+import (
+	"crypto/ecdsa"
+	"math/big"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func TestASplitIsPaidOnceLongAfterItsWindow(t *testing.T) {
+	g := splitGame(t, genesis.Release6)
+	var swaps []*swap
+	for position := range promise.Position(40) {
+		s := newSwap(g, position)
+		switch swaps = append(swaps, s); position {
+		case 17:
+			g.AddStatement(g.Promise(0, 5, s.legs[0]))
+		case 15, 33: // No statement has these.
+		default:
+			g.AddStatement(s.honestPromise())
+		}
+	}
+	seal(ferrow, swaps...)
+	seal(rulestest.Quay, swaps...)
+	g.EndBlock()
+	swaps[33].wantPaidOnce(swaps[33].report(0), rulestest.Alice)
+	g.EndBlocksUntil(100)
+	for position, s := range swaps {
+		if report := g.WithExcerpts(s.report(0)); position == 15 || position == 17 {
+			s.wantRefused(s.report(0))
+			s.wantPaidOnce(report, rulestest.Alice)
+		} else if position != 33 {
+			s.wantRefused(report)
+		}
+	}
+	g.EndBlocksUntil(200)
+	g.EndBlock(g.WithExcerpts(swaps[15].report(0)), g.WithExcerpts(swaps[17].report(0)), g.WithExcerpts(swaps[33].report(0)))
+	wantPaid(t, g, 3*splitPenalty)
+	wantReplayWithoutOldBlocks(t, g)
+}
+
+func TestAChainCannotSaveUpStagedSplits(t *testing.T) {
+	g := splitGame(t, genesis.Release6)
+	var swaps []*swap
+	var reports []*record.Action
+	for position := range promise.Position(30) {
+		swaps = append(swaps, newSwap(g, position))
+		reports = append(reports, swaps[position].report(0))
+	}
+	seal(ferrow, swaps...)
+	swaps[0].passPosition()
+	for _, report := range reports {
+		g.EndBlocksUntil(g.Height + 20)
+		g.EndBlock(g.WithExcerpts(report))
+	}
+	wantPaid(t, g, 20*splitPenalty)
+}
+
+// A lostSwap has its first leg in a final block, and its statement was lost in an override.
+type lostSwap struct {
+	*swap
+	promise *promise.Promise
+}
+
+func newLostSwap(t *testing.T, sealQuay func(*swap)) lostSwap {
+	g := splitGame(t, genesis.Release6)
+	g.EndBlock(g.DepositOf(record.DepositSurety, 100, nil, &record.ChainTerms{Name: "ferrow"}))
+	s := newSwap(g, 0)
+	lost := lostSwap{s, s.Promise(splitPenalty+2, 6, s.legs[0], s.legs[1])}
+	seal(ferrow, s)
+	sealQuay(s)
+	s.Body.First += 1000
+	s.EndBlock()
+	s.passPosition()
+	return lost
+}
+
+// reportWith seals a transfer on Quay, and returns a report that shows it as the replacement of the second leg.
+func (s lostSwap) reportWith(key *ecdsa.PrivateKey, nonce uint64) *record.Action {
+	id := new(big.Int).SetUint64(s.legs[1].ChainID)
+	tx := types.MustSignNewTx(key, types.LatestSignerForChainID(id), &types.DynamicFeeTx{ChainID: id, Nonce: nonce, To: &common.Address{1}})
+	raw, _ := tx.MarshalBinary()
+	s.SealTransfer(rulestest.Quay, raw)
+	s.EndBlock()
+	report := s.report(0)
+	report.Split.OtherTx = s.raw[1]
+	report.Split.Replacement = &record.IncludedTx{Tx: raw, BlockNumber: hexutil.Uint64(s.Headers[rulestest.Quay].Number)}
+	return report
+}
+
+func TestASplitBeforeAnOverrideIsPaid(t *testing.T) {
+	for _, delay := range []uint64{0, 50} {
+		for name, isClaimedFirst := range map[string]bool{"the claim first": true, "the report first": false} {
+			t.Run(name, func(t *testing.T) {
+				s := newLostSwap(t, func(s *swap) { s.Seal(rulestest.Quay) })
+				report := s.reportWith(rulestest.StandbyKey, 0)
+				if s.EndBlocksUntil(s.Height + delay); isClaimedFirst {
+					s.EndBlock(s.ClaimOf(s.promise))
+				} else {
+					s.wantPaidOnce(s.WithExcerpts(report), rulestest.Alice)
+				}
+				for range 2 {
+					s.EndBlocksUntil(s.Height + 20)
+					s.EndBlock(s.WithExcerpts(report), s.ClaimOf(s.promise))
+				}
+				wantPaid(t, s.Game, splitPenalty+2)
+				if left := s.Transit.Chains[ferrow].Surety.Amount.Uint64(); left != 100 {
+					t.Errorf("the surety has %d of 100 wei", left)
+				}
+				wantReplayWithoutOldBlocks(t, s.Game)
+			})
+		}
+	}
+}
+
+func TestABundleThatLandedWholeBeforeAnOverrideIsNoSplit(t *testing.T) {
+	s := newLostSwap(t, func(s *swap) { seal(rulestest.Quay, s) })
+	itself, unsealed, notALeg := s.reportWith(rulestest.StandbyKey, 1), s.reportWith(rulestest.StandbyKey, 0), s.reportWith(rulestest.StandbyKey, 1)
+	itself.Split.Replacement = &record.IncludedTx{Tx: s.raw[1], BlockNumber: 1}
+	unsealed.Split.Replacement.BlockNumber = 1
+	notALeg.Split.OtherTx = newSwap(s.Game, 1).raw[1]
+	for _, report := range []*record.Action{
+		s.report(0), itself, unsealed, notALeg, s.reportWith(rulestest.StandbyKey, 1), s.reportWith(rulestest.UnlistedKey, 0),
+	} {
+		s.wantRefused(s.WithExcerpts(report))
+	}
+}
