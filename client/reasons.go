@@ -76,8 +76,9 @@ const (
 	ErrRateLimited Reason = "rate_limited"
 	// The node has no capacity for this call now, or the book has no room for it to wait.
 	ErrOverloaded Reason = "overloaded"
-	// A node that the call needs is missing or not ready, or the leader has had no status from settlement for 15 s.
-	// This attempt was not admitted. From a read, it says nothing of any transaction.
+	// A node that the call needs is missing or not ready, the leader has had no status from settlement for 15 s, or
+	// the rules in force are older than release 5's. This attempt was not admitted. From a read, it says nothing of
+	// any transaction.
 	ErrUnavailable Reason = "unavailable"
 	// The request may or may not have a promise. Send the same request again, to any gateway.
 	ErrOutcomeUnknown Reason = "outcome_unknown"

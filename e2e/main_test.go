@@ -153,12 +153,13 @@ func ether(n int64) *big.Int { return new(big.Int).Mul(big.NewInt(n), big.NewInt
 type request struct {
 	Txs        []hexutil.Bytes `json:"txs"`
 	MinPenalty *hexutil.Big    `json:"minPenalty,omitempty"`
-	// AcceptLowerPenalty is always sent, so that a request gets its full penalty or a refusal.
-	AcceptLowerPenalty bool `json:"acceptLowerPenalty"`
+	// AcceptLowerPenalty is false unless a test says otherwise, so that a request gets its full penalty or a refusal.
+	AcceptLowerPenalty *bool `json:"acceptLowerPenalty,omitempty"`
 }
 
 // bundle returns a request for the transactions. A request for a single transaction is built the same way.
 func bundle(txs ...*types.Transaction) (r request) {
+	r.AcceptLowerPenalty = new(false)
 	for _, tx := range txs {
 		raw, _ := tx.MarshalBinary()
 		r.Txs = append(r.Txs, raw)

@@ -7,8 +7,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -19,7 +22,8 @@ import (
 const firstFormats = "818bb0a"
 
 // TestANetworkOfTheFirstFormatsOpensWithNothingMissing crashes a network of that commit under load, and starts this
-// version on its disks. The load and its audit are that commit's too, and run on across the upgrade.
+// version on its disks. The load and its audit are that commit's too, and run on across the restart. Nothing
+// new is admitted until the upgrade is finished.
 func TestANetworkOfTheFirstFormatsOpensWithNothingMissing(t *testing.T) {
 	t.Parallel()
 	old := startOldNetwork(t, firstFormats)
@@ -28,6 +32,7 @@ func TestANetworkOfTheFirstFormatsOpensWithNothingMissing(t *testing.T) {
 		output, err := command(t, append([]string{old.binary}, args...)...).CombinedOutput()
 		check(t, expect(err == nil, "the old keelhaul %v: %w\n%s", args, err, output))
 	}
+	bundle := func(txs ...*types.Transaction) request { return request{Txs: bundle(txs...).Txs} } // without later options
 	runOld("collateral", "deposit", "--config", devnet.ConfigDir(dir), "7")
 	g.awaitCollateral(t, ether(1_000_007)) // The audit expects no deposit while it watches.
 	s.startLoad(old.binary, withoutOffsets(t, backgroundWorkload), devnet.ConfigDir(dir))
@@ -64,14 +69,26 @@ func TestANetworkOfTheFirstFormatsOpensWithNothingMissing(t *testing.T) {
 	equal(t, "the promise for a repeat", g.promise(t, lastRequest).Promise.Hash(), open.Promise.Hash())
 	g.checkHonored(t, honored, open)
 	equal(t, "what was final", facts(), before)
-	answers, err := g.post(bundle(s.account.peekTx(otterby)))
+	s.audit() // It knows no later rules.
+
+	const advice = "keelhaul admin finish-upgrade"
+	answers, err := g.post(bundle(s.account.peekTx(ferrow)))
+	check(t, err)
+	isExplained := answers[0].reason() == "unavailable" && strings.Contains(answers[0].Error.Message, advice)
+	check(t, expect(isExplained, "under the first rules, a new request gets %+v", answers[0]))
+	fails(t, "before 5; run "+advice, "status", "--dir", dir)
+	succeeds(t, "admin", "--dir", dir, "finish-upgrade")
+	equal(t, "what was final, after the upgrade", facts(), before)
+	answers, err = g.post(bundle(s.account.peekTx(otterby)))
 	check(t, err)
 	equal(t, "the answer for the paused chain", answers[0].reason(), "chain_lagging")
 	escrow := call[collateral](t, g.url, "keelhaul_collateral").Escrow
 	check(t, expect(escrow.ToInt().Cmp(network.Config.Genesis.Escrow.ToBig()) > 0, "the deposit is gone"))
 	runOld("send", "ferrow", "quay", "--wait", "--url", g.url)
 	s.checkServes()
-	s.audit()
+	s.output = t.TempDir()
+	s.startLoad(harness.Binary, withoutOffsets(t, backgroundWorkload), devnet.ConfigDir(dir))
+	s.auditUnharmed()
 }
 
 // An oldNetwork is the network that keelhaul up of an earlier commit has made and started.

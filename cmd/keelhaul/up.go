@@ -6,8 +6,10 @@ import (
 	"log/slog"
 	"os"
 	"text/tabwriter"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ops/dashboard"
+	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
@@ -44,6 +46,9 @@ func (c *upCmd) Run(ctx context.Context) error {
 	fmt.Printf("\nPromises are served at %s, and wallets at %[1]s/chain/%s.\n", gateway,
 		network.Config.ChainNames()[0])
 	fmt.Printf("The dashboard is at %s\n", gateway+dashboard.Path)
+	if monitor.New(network.Config, 2*time.Second).Poll(ctx).NeedsUpgrade() {
+		fmt.Printf("Under this network's old rules, every request is refused. Run keelhaul admin --dir %s finish-upgrade.\n", c.Dir)
+	}
 	fmt.Printf("The nodes log to %s. Ctrl-C stops them.\n", devnet.LogFile(c.Dir, "NAME"))
 
 	<-ctx.Done()

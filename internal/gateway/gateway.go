@@ -183,6 +183,8 @@ func (g *gateway) sendReplies(answered time.Time, results []forwarder.Result[rep
 	reader := outcomeReaders.Get().(*outcomeReader)
 	defer outcomeReaders.Put(reader)
 	reader.genesis, reader.batch = g.node.Net.Current(), nil
+	heard := g.lastHeartbeat.Load()
+	reader.needsUpgrade = heard != nil && heard.NeedsUpgrade
 	for i := range results {
 		target := &results[i].Tag
 		result, err := reader.replyTo(&results[i])

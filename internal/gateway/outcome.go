@@ -26,12 +26,17 @@ import (
 
 var errUnreadableAnswer = refusal.OutcomeUnknown.Because("the sequencer's answer could not be read")
 
+var errOldRules = refusal.Unavailable.Saying("this call had no effect, because the network admits nothing under the rules " +
+	"of a release before 5; its operator must run keelhaul admin finish-upgrade")
+
 // An outcomeReader turns the leader's outcomes into replies for clients. It caches the Merkle tree of the last signed
 // batch, because the next outcome nearly always belongs to the same batch.
 type outcomeReader struct {
 	genesis *genesis.Genesis
 	batch   *protocol.SignedBatch
 	tree    promise.Tree
+	// needsUpgrade is that of the leader's last heartbeat.
+	needsUpgrade bool
 }
 
 var outcomeReaders = sync.Pool{New: func() any { return new(outcomeReader) }}
@@ -141,6 +146,10 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 			detail += fmt.Sprintf(" for the sender of txs[%d], whose legs must count up from that one by one", o.Leg)
 		}
 		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, ExpectedNonce: o.NextNonce()}
+	case refusal.Unavailable:
+		if r.needsUpgrade {
+			return errOldRules
+		}
 	case refusal.UnknownChain:
 		if !chain.IsOpen() {
 			return errRemoved(chain)

@@ -40,6 +40,7 @@ func (s *Sequencer) chainHealth(chain int) api.ChainHealth {
 		health.DelayMs = &status.DelayMs
 	}
 	health.Exhausted = s.book.Exhausted(chain)
+	health.NeedsUpgrade = s.Serving() && s.book.NeedsUpgrade()
 	health.Accepting = s.Serving() && s.openSlot(chain).Accepting
 	return health
 }

@@ -67,7 +67,8 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		Applied:         protocol.Basis(s.Replica.Position().Applied),
 		LogEnd:          protocol.Basis(cmp.Or(s.Replica.Position().Durable, s.Replica.Position().Last)),
 		TakesTerms:      true,
-		HasRelease5:     s.HasRelease5(),
+		HasRelease5:     s.book.Rules() >= admission.Rules10,
+		NeedsUpgrade:    s.book.NeedsUpgrade(),
 	}
 	var oldestWaiting map[string]protocol.FrameID
 	if heartbeat.Leading {
@@ -84,6 +85,3 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		s.host.Send(gateway, new(heartbeat))
 	}
 }
-
-// HasRelease5 reports whether the rules in force are those of release 5, or later ones.
-func (s *Sequencer) HasRelease5() bool { return s.book.Rules() >= admission.Rules10 }

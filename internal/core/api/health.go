@@ -11,4 +11,6 @@ type ChainHealth struct {
 	Paused bool `json:"paused"`
 	// Exhausted is true if too little collateral is left to back any promise on the chain.
 	Exhausted bool `json:"exhausted"`
+	// NeedsUpgrade is true if the replica leads, and admits nothing until keelhaul admin finish-upgrade has run.
+	NeedsUpgrade bool `json:"needsUpgrade,omitempty"`
 }

@@ -45,6 +45,8 @@ type Heartbeat struct {
 	TakesTerms bool `pb:"110"`
 	// HasRelease5 says the same of Request.NeedsRelease5.
 	HasRelease5 bool `pb:"180"`
+	// NeedsUpgrade says that the sender's book admits nothing, because its rules are older than those of release 5.
+	NeedsUpgrade bool `pb:"330"`
 	// LogEnd is the last entry on the sender's disk, committed or not. If the disk has none, it is the last of its log.
 	LogEnd Basis `pb:"210"`
 	// Applied is the last entry that the sender has applied. It is zero if the sender sets no Answer.Basis.

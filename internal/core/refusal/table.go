@@ -136,7 +136,7 @@ var reasons = [Count]struct {
 	Unavailable: {
 		"unavailable", NoAnswer,
 		"this call had no effect, but a transaction that was sent earlier may still land; repeat the same call shortly",
-		"A node that the call needs is missing or not ready, or the leader has had no status from settlement for 15 s. This attempt was not admitted. From a read, it says nothing of any transaction.",
+		"A node that the call needs is missing or not ready, the leader has had no status from settlement for 15 s, or the rules in force are older than release 5's. This attempt was not admitted. From a read, it says nothing of any transaction.",
 	},
 	OutcomeUnknown: {
 		"outcome_unknown", NoAnswer,

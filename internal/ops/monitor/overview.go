@@ -237,6 +237,11 @@ func (o *Overview) IsHealthy(ignoreCollateral bool) bool {
 	return len(o.Problems) == 0 || (ignoreCollateral && len(o.Problems) == o.collateralProblems)
 }
 
+// NeedsUpgrade reports whether the leader admits nothing until keelhaul admin finish-upgrade has run.
+func (o *Overview) NeedsUpgrade() bool {
+	return slices.ContainsFunc(o.Chains, func(c Chain) bool { return c.NeedsUpgrade })
+}
+
 // readSequencers accepts a leader only in the highest epoch, because a deposed leader may not know yet that it has been
 // deposed.
 func (o *Overview) readSequencers(replicas []*nodeStatus) {
@@ -295,12 +300,15 @@ func (o *Overview) checkCollateral(fullBond float64) {
 }
 
 func (o *Overview) checkChains(lagLimit time.Duration) {
+	if o.NeedsUpgrade() {
+		o.report("no promises are made under the rules of a release before 5; run keelhaul admin finish-upgrade")
+	}
 	for _, c := range o.Chains {
 		switch {
 		case c.Paused:
 			o.report("%s is paused", c.Name)
-		case c.Accepting || o.Leader == "":
-			// A missing leader has been reported once, and is not repeated for each chain.
+		case c.Accepting || o.Leader == "" || c.NeedsUpgrade:
+			// A missing leader or upgrade has been reported once, and is not repeated for each chain.
 		case c.Exhausted:
 			o.reportCollateral("%s gets no promises, for lack of collateral", c.Name)
 		case c.DelayMs != nil && int64(*c.DelayMs) > lagLimit.Milliseconds():

@@ -3,6 +3,7 @@
 package book
 
 import (
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
@@ -65,6 +66,13 @@ func (v *View) DecidedMessage() protocol.Decided {
 
 // OverridePending reports whether the log began with an override that the book has yet to decide.
 func (v *View) OverridePending() bool { return v.era > 0 && v.state.Book.Fence == 0 }
+
+// NeedsUpgrade reports whether the rules in force are older than those of release 5, under which nothing is admitted. A
+// book is empty until its first entry, so the genesis counts too.
+func (v *View) NeedsUpgrade() bool {
+	book := v.state.Book
+	return book.Rules < admission.Rules10 && book.Genesis().FirstRelease() < genesis.Release5
+}
 
 // These methods return the fields of State.
 

@@ -11,7 +11,7 @@ import (
 func (w *WindowChooser) OpenSlot(now time.Time, chain int, commitMargin time.Duration, logIsStalled bool) protocol.OpenSlot {
 	window := w.BlockWindow(now, chain, commitMargin)
 	slot := w.book.Slot(chain, &window)
-	slot.Accepting = slot.Accepting && !w.settlement.IsStale(now) && !logIsStalled
+	slot.Accepting = slot.Accepting && !w.settlement.IsStale(now) && !logIsStalled && !w.book.NeedsUpgrade()
 	slot.Restarting = !w.book.Paused(chain) && w.chains.links[chain].isRestarting(now, w.network.Tuning.LagLimit, &window)
 	if !slot.Accepting {
 		slot.MaxPenalty.Clear()

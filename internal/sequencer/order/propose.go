@@ -125,8 +125,9 @@ func (p *Proposer) NewEntry(now time.Time) *admission.Entry {
 		Rules:     p.rules(),
 		ElapsedMs: timing.Millis(passed),
 		TimeMs:    uint64(now.UnixMilli()),
-		Stale:     p.settlement.IsStale(now),
-		Decided:   p.book.Decided().Index,
+		// A late entry takes Stale from the entry that places it anew, and keeps its rules. So the book's rules count.
+		Stale:   p.settlement.IsStale(now) || p.book.NeedsUpgrade(),
+		Decided: p.book.Decided().Index,
 	}
 	entry.LimitAccounts(p.book.Accounts(), p.network.Tuning.MaxAccounts)
 	// The book has every earlier window of this term before it decides the entry, unless the entry is placed anew.

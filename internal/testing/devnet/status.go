@@ -198,7 +198,7 @@ func (n *Network) checkServing(ctx context.Context, m *member, chains []api.Chai
 	}
 	for i, chain := range chains {
 		lacksNode := n.indexOf(chain.Name) < 0 // An interrupted add-chain can be repeated only once the network runs.
-		waitsForOperator := chain.Paused || chain.Exhausted || lacksNode
+		waitsForOperator := chain.Paused || chain.Exhausted || chain.NeedsUpgrade || lacksNode
 		if !slots[i].Accepting && !waitsForOperator {
 			return fmt.Errorf("%s does not show %s accepting", m.Name, chain.Name)
 		}

@@ -25,7 +25,6 @@ func (w *world) playDisasters() {
 		if !w.settle() {
 			return
 		}
-		w.upgradeSuccessor()
 		w.rest()
 	}
 }

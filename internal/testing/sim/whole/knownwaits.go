@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -75,10 +74,9 @@ func (w *world) wasLong(i *incident) bool {
 	return i.settled-i.began > time.Duration(int64(w.Genesis.GraceBlocks/2-3)*w.Genesis.SettlementBlockMs)*time.Millisecond
 }
 
-// mayBeInDoubt reports whether a wait began before release 5, after a miss of its sender, or in the wake of a long fault.
+// mayBeInDoubt reports whether a wait began after a miss of its sender, or in the wake of a long fault.
 func (w *world) mayBeInDoubt(waited wait, final *outcome) bool {
-	isOfOldRelease := w.founding().FirstRelease() < genesis.Release5 && w.began.Add(waited.from).UnixMilli() < w.money.upgradedMs
-	return isOfOldRelease || w.hasMissedBefore(waited.request.sender, waited.until, final) ||
+	return w.hasMissedBefore(waited.request.sender, waited.until, final) ||
 		slices.ContainsFunc(w.incidents, func(i *incident) bool {
 			return w.wasLong(i) && i.began < waited.until && waited.from < w.finalBy(i.settled)
 		})

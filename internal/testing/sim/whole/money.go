@@ -36,8 +36,6 @@ type money struct {
 	// returned has what each holder had on a public chain when it left, and returnedPayouts what payouts' recipients had.
 	returned        map[common.Address]*big.Int
 	returnedPayouts big.Int
-	// upgradedMs is when release 3 was known to be in force.
-	upgradedMs int64
 	// lostPayouts is set if a recovery has said that some payouts are neither in the ledger nor on their chain, and
 	// undebitedPayouts if it has said that some are in both.
 	lostPayouts, undebitedPayouts bool
@@ -62,7 +60,7 @@ type order struct {
 // startPayouts has every user, and the payee, pay out whatever they are paid, until the users stop.
 func (w *world) startPayouts() {
 	m := &w.money
-	m.upgradedMs, m.payee = time.Now().UnixMilli(), crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("payee")))
+	m.payee = crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("payee")))
 	if w.script.keepsRecord && anyOf(true, false) {
 		m.guaranteed = anyOf(w.of(config.ChainRole)...)
 		m.guarantor = w.orderDeposit(suretyEther, "--surety", m.guaranteed.Name)
@@ -93,14 +91,6 @@ func (w *world) claimHidden(index promise.Sequence, beneficiary common.Address, 
 	member := w.of(config.Settlement)[0]
 	w.insist(rightVerdict, member, "a claim", func() error { return call(member.URL(), nil, "keelhaul_claim", hidden) })
 	return hidden
-}
-
-// upgradeSuccessor finishes the upgrade again, as docs/recovery.md says, in case a successor has lost every trace of it.
-func (w *world) upgradeSuccessor() {
-	if w.succeededAt > 0 && !w.beganWithFees() {
-		w.order("admin", "finish-upgrade")
-		w.money.upgradedMs = time.Now().UnixMilli()
-	}
 }
 
 func (w *world) payers() []*ecdsa.PrivateKey {

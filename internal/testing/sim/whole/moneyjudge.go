@@ -14,7 +14,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/promise"
 )
 
 // settledAccount reads an account of the ledger once none of its payouts is pending.
@@ -102,12 +101,11 @@ func (w *world) judgeTransit(final *outcome) *big.Int {
 	return gained
 }
 
-// judgePrepaid returns how much of an account's advance the escrow has paid, which must be all of it from release 4 on.
+// judgePrepaid returns how much of an account's advance the escrow has paid, which must be all of it.
 // judgeLedger checks the advance against the verdicts. Only a successor can have one.
 func (w *world) judgePrepaid(account ledgerAccount) *big.Int {
 	advance, prepaid := account.Advance.ToInt(), account.Prepaid.ToInt()
-	mayHaveLostUpgrade := w.founding().FirstRelease() < genesis.Release4 && (prepaid.Sign() == 0 || len(w.predecessors) > 1)
-	if order := prepaid.Cmp(advance); order > 0 || order < 0 && !mayHaveLostUpgrade || advance.Sign() > 0 && w.succeededAt == 0 {
+	if prepaid.Cmp(advance) != 0 || advance.Sign() > 0 && w.succeededAt == 0 {
 		w.judge.violate(conservation, "after %d recoveries, the escrow has paid %v of an advance of %v", len(w.predecessors), prepaid, advance)
 	}
 	w.judge.counts["accounts with a prepaid advance"] += prepaid.Sign()
@@ -167,7 +165,7 @@ func (w *world) judgeOrders(chain *node) *big.Int {
 		w.insist(conservation, twin, "accounts that add up", func() error {
 			err := call(twin.URL(), &supply, "keelhaul_getSupply")
 			// Earlier releases burned the fees, and judgeFees checks how many.
-			if err == nil && supply.Gain.ToInt().Cmp(sum) != 0 && w.beganWithFees() {
+			if err == nil && supply.Gain.ToInt().Cmp(sum) != 0 {
 				return fmt.Errorf("they have gained %v by payouts of %v", supply.Gain.ToInt(), sum)
 			}
 			return err
@@ -175,9 +173,6 @@ func (w *world) judgeOrders(chain *node) *big.Int {
 	}
 	return sum
 }
-
-// beganWithFees reports whether the chains have shared their fees from the start.
-func (w *world) beganWithFees() bool { return w.founding().FirstRelease() >= genesis.Release3 }
 
 // founding returns the genesis of the story's first network.
 func (w *world) founding() *genesis.Genesis { return append(w.predecessors, w.Genesis)[0] }
@@ -213,13 +208,8 @@ func (f fee) share(balances map[common.Address]*big.Int) *big.Int {
 
 // judgeFees checks the operator's share of a chain's fees, and adds the fee recipients' shares to their balances.
 func (w *world) judgeFees(chain *node, fees []fee, balances map[common.Address]*big.Int) {
-	const noticeMs = 2000
 	got, want := w.gainOf(chain, w.Genesis.Operator), new(big.Int)
-	for _, f := range slices.Backward(fees) {
-		sealMs := w.Genesis.SealMs(w.Genesis.ChainByID(chain.chainID()), promise.BlockNumber(f.block.Number))
-		if mayBeBurned := !w.beganWithFees() && sealMs < w.money.upgradedMs+noticeMs; mayBeBurned && got.Cmp(want) == 0 {
-			break
-		}
+	for _, f := range fees {
 		want.Add(want, f.share(balances))
 	}
 	if got.Cmp(want) != 0 {

@@ -46,7 +46,6 @@ func (w *world) forgetAPenalty() {
 	i := w.inject(beforeTheClaim, slices.Concat(w.of(config.Settlement), w.of(config.Oracle)))
 	w.recover(true)
 	if w.heal(i); w.settle() {
-		w.upgradeSuccessor()
 	}
 }
 
@@ -56,7 +55,6 @@ func (w *world) loseEveryCopy() {
 	empty := replacement("new disk", func(*node) *memfs.FS { return memfs.New() })
 	w.heal(w.inject(empty, slices.Concat(w.of(config.Settlement), w.of(config.ChainRole)[:1])))
 	if w.followRunbook(); w.settle() {
-		w.upgradeSuccessor()
 	}
 }
 

@@ -29,7 +29,6 @@ const userEther, bankerEther, newcomerEther = 1000, 2 * suretyEther, 1
 // makePublic gives ether only to the users and the banker, as keelhaul init does with --alloc.
 func makePublic(g *genesis.Genesis) {
 	g.Testing, g.InitialBalance = false, new(uint256.Int)
-	g.Release = max(g.Release, genesis.Release4) // Earlier releases did not conserve ether.
 	g.Alloc = map[common.Address]*uint256.Int{newUser(bankerIndex).address: genesis.Ether(bankerEther)}
 	for i := range bankerIndex {
 		g.Alloc[newUser(i).address] = genesis.Ether(userEther)

@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -53,8 +52,7 @@ func (u *users) quote(r *request) bool {
 	u.judge.counts["quote: "+reason]++
 	isRight := quote.Penalty.ToInt().Cmp(u.penaltyOf(r)) == 0 && slices.EqualFunc(quote.Legs, r.txs,
 		func(leg quotedLeg, tx *types.Transaction) bool { return leg.GasPrice.ToInt().Cmp(tx.GasFeeCap()) == 0 })
-	mayFail := isUndecided(reason) || reason == "chain_lagging" || reason == "unknown_chain" && u.isLeaving(r) ||
-		reason == "malformed" && u.Genesis.FirstRelease() < genesis.Release3
+	mayFail := isUndecided(reason) || reason == "chain_lagging" || reason == "unknown_chain" && u.isLeaving(r)
 	if err == nil && !isRight || err != nil && !mayFail {
 		u.judge.violate(validAnswers, "the request of %v got the quote %+v: %v", r.sent, quote, err)
 	}
