@@ -4,7 +4,7 @@
 # Without cgo, recovering a sender is five times slower, and there is no race detector.
 export CGO_ENABLED = 1
 
-.PHONY: browser build check check-tests compile-tests demo evm geth soak test lint lint-go lint-js nginx portable promtool tinyproxy vulncheck
+.PHONY: browser build check check-tests demo evm geth soak test lint lint-go lint-js nginx portable promtool tinyproxy vulncheck
 
 build:
 	go build -o bin/keelhaul ./cmd/keelhaul
@@ -44,33 +44,51 @@ soak: build
 	mkdir -p run && dir=$$(mktemp -d run/soak-XXXXXX) && \
 		bin/keelhaul bench --workload workloads/soak.json --seed $$(date +%s) --dir $$dir --report $$dir.json
 
-# make test builds everything, runs the lanes below, and then prints the tests' times and all failures. A machine with
-# fewer than eight cores runs one lane at a time. `make test LANES=units` runs only that one. See journal/ci.md.
-LANES = networks overload units gateway whole cores shared-work lint
+# make test runs two stages of lanes, and then prints the tests' times and all failures. The lanes of the first stage read
+# no real clock and take every core. Those of the second keep real time, and leave cores to spare. The lanes of a stage run
+# side by side, unless the machine has fewer than eight cores. `make test LANES=units` runs only one. See journal/ci.md.
+BUSY_LANES = build whole cores shared-work lint
+TIMED_LANES = networks overload units gateway
+LANES = $(BUSY_LANES) $(TIMED_LANES)
 RESULTS = run/test
+RUN_LANES = $(MAKE) --no-print-directory $(if $(filter 1 2 3 4 5 6 7,$(CORES)),-j1,-j) --silent $(RESULTS)
 # npm runs first, because Go's tools fail if its directory changes while they walk the tree.
 test: export PATH := $(PATH):$(CURDIR)/bin
 test: browser promtool nginx tinyproxy node_modules/.package-lock.json
-	@rm -rf $(RESULTS) && mkdir -p $(RESULTS)
-	$(MAKE) --no-print-directory -j2 geth compile-tests
-	@$(MAKE) --no-print-directory $(if $(filter 1 2 3 4 5 6 7,$(CORES)),-j1,-j) $(LANES:%=run-lane-%)
+	@rm -rf $(RESULTS) && mkdir -p $(RESULTS) && go tool -n gotestsum >/dev/null
+	@+$(RUN_LANES) $(addprefix run-lane-,$(filter $(LANES),$(BUSY_LANES)))
+	@+$(RUN_LANES) $(addprefix run-lane-,$(filter $(LANES),$(TIMED_LANES)))
 	@go run ./internal/testing/lanes $(LANES:%=$(RESULTS)/%)
-
-# This fills Go's build cache, so that no compiler competes with a test that keeps time.
-compile-tests:
-	go list -export -test -race ./... >/dev/null
-	go list -export -test ./e2e ./internal/gateway ./$(MODEL) ./$(SIMULATION) >/dev/null
-	go tool -n gotestsum >/dev/null
 
 # A lane's output goes to its .log too, and its tests' events to its .json. It makes a file .ok if it passes.
 run-lane-%:
-	@{ $(MAKE) --no-print-directory --keep-going lane-$* LANE=$* 2>&1 && touch $(RESULTS)/$*.ok; } | tee $(RESULTS)/$*.log
+	@began=$$(date +%s); \
+	{ $(MAKE) --keep-going lane-$* LANE=$* 2>&1 && touch $(RESULTS)/$*.ok; } | tee $(RESULTS)/$*.log; \
+	echo "The lane $* took $$(( $$(date +%s) - began )) s."
 
 # The timeout only ends a package that hangs. It is half an hour on 32 cores, and grows as the machine shrinks.
 TIMEOUT = $(shell echo $$(( 30 * ($(CORES) < 32 ? 32 : $(CORES)) / $(CORES) )))m
 GO_TEST = go tool gotestsum --format standard-quiet --jsonfile $(RESULTS)/$(LANE).json -- -count=1 -timeout $(TIMEOUT)
 
-# These lanes keep real time. Networks wait for their cores (see e2e/harness), so -parallel need not limit them.
+# This lane fills Go's build cache for the second stage.
+lane-build: geth
+	go list -export -test -race ./... >/dev/null
+	go list -export -test ./e2e ./internal/gateway ./cmd/keelhaul >/dev/null
+
+lane-whole:
+	$(GO_TEST) -race $$(go list ./$(SIMULATION)/... | grep '/$(SIMULATION)/')
+
+# The race detector makes the model's search and the simulation of the cores ten times slower. Only the book starts
+# goroutines there, so a few seeds get the detector.
+lane-cores:
+	$(GO_TEST) ./$(SIMULATION) ./$(MODEL)
+
+lane-shared-work:
+	$(GO_TEST) -race ./$(SIMULATION) -run TestSharedWork -seeds 8
+
+lane-lint: lint vulncheck ;
+
+# Networks wait for their cores (see e2e/harness), so -p and -parallel need not limit them.
 lane-networks:
 	$(GO_TEST) -race -p 16 -parallel 1000 ./e2e/...
 
@@ -78,32 +96,16 @@ lane-networks:
 lane-overload:
 	$(GO_TEST) ./e2e -run TestInOverload
 
-# Go starts the packages in the order given, so the slowest come first.
-UNITS_AT_ONCE = $(shell echo $$(( ($(CORES) + 7) / 8 )))
-SLOW_UNITS = sequencer recovery gateway chain sequencer/admission settlement record/rules platform/config platform/disk
+# A package of unit tests uses one core on average, and may burst to eight. Go starts them in the order given.
+FEW_CORES = GOMAXPROCS=$(shell echo $$(( $(CORES) < 8 ? $(CORES) : 8 )))
+SLOWEST_UNITS = sequencer recovery gateway settlement sequencer/admission record/rules platform/config platform/disk
 lane-units:
-	$(GO_TEST) -race -p $(UNITS_AT_ONCE) $(SLOW_UNITS:%=./internal/%) $$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)|/$(MODEL)')
+	$(FEW_CORES) $(GO_TEST) -race -p $$(( ($(CORES) + 6) / 7 )) $(SLOWEST_UNITS:%=./internal/%) \
+		$$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)|/$(MODEL)')
 
 # The gateway's model of overload is built only without the race detector.
 lane-gateway:
-	$(GO_TEST) ./internal/gateway
-
-# These lanes read no real clock, and would take every core. So they run only when nothing else wants the core.
-WHEN_IDLE = chrt --idle 0
-
-lane-whole:
-	$(WHEN_IDLE) $(GO_TEST) -race $$(go list ./$(SIMULATION)/... | grep '/$(SIMULATION)/')
-
-# The race detector makes the model's search and the simulation of the cores ten times slower. Only the book starts
-# goroutines there, so a few seeds get the detector.
-lane-cores:
-	$(WHEN_IDLE) $(GO_TEST) ./$(SIMULATION) ./$(MODEL)
-
-lane-shared-work:
-	$(WHEN_IDLE) $(GO_TEST) -race ./$(SIMULATION) -run TestSharedWork -seeds 8
-
-lane-lint:
-	$(WHEN_IDLE) $(MAKE) lint vulncheck
+	$(FEW_CORES) $(GO_TEST) ./internal/gateway
 
 # The dashboard's test is skipped without Chromium. This target installs Chromium if make runs as root.
 browser:

@@ -24,6 +24,7 @@ const lightWorkload = `{
 // bench processes. The audit, on which most guarantees rely, must pass although the network has been used before and
 // has another client.
 func TestBenchLoadsARunningNetworkAloneAndInShares(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	file, reportFile := filepath.Join(dir, "light.json"), filepath.Join(dir, "report.json")
 	check(t, os.WriteFile(file, []byte(lightWorkload), 0o644))
@@ -56,6 +57,7 @@ func TestBenchLoadsARunningNetworkAloneAndInShares(t *testing.T) {
 }
 
 func TestBenchKillsTheLeaderOfANetworkThatItHasNotStarted(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	file, reportFile := filepath.Join(dir, "kill.json"), filepath.Join(dir, "report.json")
 	text := `{"faults": [{"at": 1, "do": "kill", "target": "leader"}],` + lightWorkload[1:]

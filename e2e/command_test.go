@@ -266,6 +266,7 @@ func TestDemo(t *testing.T) {
 // find every promise honored (G1, G26).
 func TestBenchOnTheSmokeWorkload(t *testing.T) {
 	t.Parallel()
+	harness.TakeCores(t, harness.BusyNetwork)
 	dir, port := harness.Reserve(t)
 	path := filepath.Join(t.TempDir(), "report.json")
 	t.Log(succeeds(t, "bench", "--workload", "../workloads/smoke.json", "--dir", dir, "--port", strconv.Itoa(port),

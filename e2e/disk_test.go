@@ -28,7 +28,7 @@ const leastSequenceJump = 1 << 20
 // TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning restarts a node of every role on a corrupt, an old and an empty disk,
 // under load (G23). It does so again after every node has pruned its history (G42).
 func TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning(t *testing.T) {
-	s := underLoad(t, devnet.Options{
+	s := busyUnderLoad(t, devnet.Options{
 		Genesis: func(g *genesis.Genesis) {
 			shortSlots(g)
 			g.GraceBlocks = 40
@@ -52,7 +52,7 @@ func TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning(t *testing.T) {
 	check(t, s.KeepDisks())
 	harmEveryRole()
 	for _, node := range s.Nodes() {
-		harness.Eventually(t, node.Name+" has pruned", func() error { return harness.HasPruned(t, node) })
+		harness.Eventually(t, node.Name+" has pruned", func() error { return harness.HasPruned(t.Context(), node) })
 	}
 	harmEveryRole()
 	missedOnly(t, s.audit(), "brindle")

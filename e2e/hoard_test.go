@@ -43,6 +43,7 @@ var hoarderAddresses = []string{nodesAddress, "127.0.0.2", "127.0.0.3", "127.0.0
 // clients must still be served, even at a hoarder's address (G44).
 func TestHoardersShutNobodyOut(t *testing.T) {
 	t.Parallel()
+	harness.TakeCores(t, harness.BusyNetwork)
 	network := harness.Start(t, devnet.Options{Gateways: 1, Tuning: func(u *config.Tuning) {
 		u.Limits.MemoryMiB, u.Limits.AddressMemoryMiB = 96, 96
 		u.Limits.Connections, u.Limits.AddressConnections = 300, 100

@@ -36,6 +36,18 @@ type loadedNetwork struct {
 // requests. The network has the shipped cut-off, lag limit and election timeout.
 func underLoad(t *testing.T, o devnet.Options) *loadedNetwork {
 	t.Parallel()
+	return startUnderLoad(t, o)
+}
+
+// busyUnderLoad does what underLoad does, for a test that needs more cores.
+func busyUnderLoad(t *testing.T, o devnet.Options) *loadedNetwork {
+	t.Parallel()
+	harness.TakeCores(t, harness.BusyNetwork)
+	return startUnderLoad(t, o)
+}
+
+// startUnderLoad does what underLoad does, for a test that is parallel already.
+func startUnderLoad(t *testing.T, o devnet.Options) *loadedNetwork {
 	w, err := workload.Load(backgroundWorkload)
 	check(t, err)
 	rules := o.Genesis

@@ -33,7 +33,20 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) {
+	harness.Main(m,
+		"TestAProductionNetworkIsClosedToStrangers",
+		"TestLostPromisesKeepTheSequencersDownUntilAnOverride",
+		"TestARolledBackNetworkStaysDownAndItsSuccessorsPayOldReceiptsOnce",
+		"TestTheDeathOfAllSequencersBreaksNoReceipt",
+		"TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning",
+		"TestPromisesOutliveFaults",
+		"TestAWholeRecordGetsANewGroupThatOldDisksCannotJoin",
+		"TestBenchLoadsARunningNetworkAloneAndInShares",
+		"TestReplicasComeAndGoAndNothingIsRefused",
+		"TestTheOperatorsCommands",
+	)
+}
 
 // These constants are the chains' indexes in the result of keelhaul_network.
 const (

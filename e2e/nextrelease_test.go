@@ -19,9 +19,10 @@ import (
 // TestTheNextReleaseIsInstalledOneNodeAtATime upgrades a network under load, and takes one sequencer back. The chains
 // stay as they are, so every kind of link carries two releases at some time.
 func TestTheNextReleaseIsInstalledOneNodeAtATime(t *testing.T) {
+	t.Parallel()
 	next, installed := buildNextRelease(t), filepath.Join(t.TempDir(), "keelhaul")
 	check(t, os.Symlink(harness.Binary, installed))
-	s := underLoad(t, devnet.Options{Genesis: shortSlots, Binary: installed})
+	s := startUnderLoad(t, devnet.Options{Genesis: shortSlots, Binary: installed})
 	restartWith := func(binary string, names ...string) {
 		check(t, os.Remove(installed))
 		check(t, os.Symlink(binary, installed))

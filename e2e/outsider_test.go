@@ -61,6 +61,7 @@ func succeedsWith(t *testing.T, env []string, args ...string) {
 // but an unauthenticated client finds no fault switch, profile or peer port to use, and no log holds a secret (G44).
 func TestAProductionNetworkIsClosedToStrangers(t *testing.T) {
 	t.Parallel()
+	harness.TakeCores(t, harness.BusyNetwork) // Each node decrypts its keys.
 	dir, port := harness.Reserve(t)
 	configDir := devnet.ConfigDir(dir)
 	workload := faultlessWorkload(t, "smoke", `{"seconds": 2, "rate": 20}`)

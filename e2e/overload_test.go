@@ -114,7 +114,7 @@ func (d *largeFlood) end() {
 // refused (G16). Small blocks limit the log to 32 MiB/s, and the flood always has 32 MB waiting for answers, so it
 // overloads the network on a machine of any speed. It never has enough in flight to fill the gateway's backlog.
 func TestInOverloadTheFloodIsRefusedAndOthersAreServed(t *testing.T) {
-	s := underLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
+	s := busyUnderLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
 		shortSlots(g)
 		for i := range g.Chains {
 			g.Chains[i].GasLimit = 250_000_000

@@ -95,6 +95,7 @@ func (s *portFlood) handshakes(connections int, address string) {
 // (G44). Each flood begins just before a chain's block closes. The attacker then gets promises for some megabytes,
 // which the chain must read before the legs behind them.
 func TestNoFloodOnAnyPortBreaksAPromise(t *testing.T) {
+	harness.TakeCores(t, harness.FloodedNetwork)
 	network := harness.Start(t, devnet.Options{Gateways: 1})
 	g := connect(t, network.Gateway(0))
 	chain := network.Config.Locate(g.Chains[quay].Name)

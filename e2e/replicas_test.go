@@ -17,7 +17,7 @@ import (
 // TestReplicasComeAndGoAndNothingIsRefused takes the sequencers and settlement's members from three to five and back
 // under load, and removes a leader each time. Then it replaces every certificate, and their authority.
 func TestReplicasComeAndGoAndNothingIsRefused(t *testing.T) {
-	s := underLoad(t, devnet.Options{Genesis: shortSlots})
+	s := busyUnderLoad(t, devnet.Options{Genesis: shortSlots})
 	before := nodesOf(t, s.Dir)
 	for role, noun := range map[config.Role]string{config.Sequencer: "sequencer", config.Settlement: "member"} {
 		for range 2 {

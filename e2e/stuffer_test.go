@@ -61,9 +61,9 @@ func (g *gateway) quote(t *testing.T, chain int) quote {
 
 // TestAStufferCannotShutOthersOut lets attackers spend 10 ether a block to fill a chain's gas, its bytes, or one
 // recipient's share. At least 99% of the transfers that pay the suggested fee must still be promised (G15).
-// It runs alone: beside other networks, the attack on the bytes can be too slow to finish within a slot.
+// It needs many cores: without them, the attack on the bytes can be too slow to finish within a slot.
 func TestAStufferCannotShutOthersOut(t *testing.T) {
-	harness.TakeCores(t, harness.AllCores)
+	harness.TakeCores(t, harness.FloodedNetwork)
 	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
 		// A block of Tallis costs as much as any other block, but a tenth of the bytes fills it.
 		g.Chains[tallis].GasLimit /= 10

@@ -194,6 +194,7 @@ func fillLargeBudget(t *testing.T, g *gateway, chain int) {
 // costs at most the chain's budget, which is then restored only gradually (G14).
 func TestAWatcherGainsLittleWhenBlocksDoNotReachSettlement(t *testing.T) {
 	t.Parallel()
+	harness.TakeCores(t, harness.BusyNetwork)
 	network, g := startWatchedNetwork(t)
 	largeOffers := g.offers(otterby, 40, largePenalty)
 	ordinaryOffers := g.offers(otterby, 2*chainBudget/ordinaryPenalty, ordinaryPenalty)

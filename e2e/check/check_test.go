@@ -115,6 +115,7 @@ func (c *Call) hasResult(method, text string) bool {
 }
 
 func TestAnHonestRecordPassesAndADoctoredOneDoesNot(t *testing.T) {
+	t.Parallel()
 	path := filepath.Join(t.TempDir(), "record.json.gz")
 	must(t, recordFaults(t).save(path))
 	r, err := loadRecording(path)
@@ -133,6 +134,7 @@ func TestAnHonestRecordPassesAndADoctoredOneDoesNot(t *testing.T) {
 }
 
 func TestAPublicNetworkKeepsItsGuarantees(t *testing.T) {
+	t.Parallel()
 	var keys []string
 	for range 12 {
 		keys = append(keys, hexutil.Encode(crypto.FromECDSA(newKey())))

@@ -31,6 +31,7 @@ func TestEveryEntranceIsChargedBoundedAndCanceled(t *testing.T) {
 	if err := os.Symlink(gethtest.Program(t), filepath.Join(filepath.Dir(harness.Binary), "geth")); err != nil {
 		t.Fatal(err)
 	}
+	harness.TakeCores(t, harness.BusyNetwork)
 	network := harness.Start(t, devnet.Options{
 		Gateways: 1, EVM: []string{"quay"},
 		Genesis: func(g *genesis.Genesis) { g.Chains = g.Chains[g.ChainByName("quay"):] },

@@ -38,8 +38,10 @@ const (
 // Binary is the keelhaul command that Main built.
 var Binary string
 
-// Main builds the command, runs the tests and cleans up.
-func Main(m *testing.M) {
+// Main builds the command, runs the tests and cleans up. The tests that are named get their cores before the others of
+// their package, so that no long test runs alone at the end.
+func Main(m *testing.M, longest ...string) {
+	longTests = longest
 	dir, err := os.MkdirTemp("", "keelhaul-build")
 	if err != nil {
 		panic(err)
@@ -48,6 +50,8 @@ func Main(m *testing.M) {
 	os.Setenv("KEELHAUL_ANCHORS", filepath.Join(dir, "anchors")) // The tests leave nothing in the user's home.
 	// The race detector would otherwise sleep for a second at the end of every command.
 	os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE"))
+	// A test that builds a program must not take every core from the networks that are running.
+	os.Setenv("GOFLAGS", fmt.Sprint("-p=", min(runtime.NumCPU(), coresPerNetwork), " ", os.Getenv("GOFLAGS")))
 	Binary = filepath.Join(dir, "keelhaul")
 	if testsHaveRaceDetector() && runtime.NumCPU() < coresForRace {
 		fmt.Printf("With fewer than %d cores the nodes run without the race detector, under which they could not keep time.\n", coresForRace)
@@ -58,10 +62,10 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-// Build builds the keelhaul command, with further flags for go build. It gives way to the tests that are running.
+// Build builds the keelhaul command, with further flags for go build.
 func Build(binary string, flags ...string) error {
-	args := append([]string{"go", "build", fmt.Sprintf("-race=%t", NodesHaveRaceDetector()), "-o", binary}, flags...)
-	build := exec.Command("nice", append(args, "github.com/keelhaul/keelhaul/cmd/keelhaul")...)
+	args := append([]string{"build", fmt.Sprintf("-race=%t", NodesHaveRaceDetector()), "-o", binary}, flags...)
+	build := exec.Command("go", append(args, "github.com/keelhaul/keelhaul/cmd/keelhaul")...)
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("%v: %w\n%s", build, err, output)
 	}
@@ -89,6 +93,9 @@ func (n *Network) Gateway(i int) string { return n.Config.Of(config.Gateway)[i].
 // Start runs a new network until the test ends. It fills in the directory, the ports and the default binary.
 func Start(t *testing.T, o devnet.Options) *Network {
 	t.Helper()
+	if o.Standbys || o.Sequencers > 3 {
+		TakeCores(t, BusyNetwork)
+	}
 	o.Dir, o.Port = Reserve(t)
 	o.Binary = cmp.Or(o.Binary, Binary)
 	network, err := devnet.Up(t.Context(), o)

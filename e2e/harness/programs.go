@@ -45,7 +45,7 @@ func BuildCommit(t *testing.T, commit string) string {
 	t.Helper()
 	dir := t.TempDir()
 	const script = `git -C "$(git rev-parse --show-toplevel)" archive "$0" | tar -xC "$1" &&
-		cd "$1" && nice go build -trimpath -o bin/ ./cmd/keelhaul`
+		cd "$1" && go build -trimpath -o bin/ ./cmd/keelhaul`
 	if output, err := Command(t, "bash", "-o", "pipefail", "-c", script, commit, dir).CombinedOutput(); err != nil {
 		t.Fatalf("building %s, which needs a clone with its history: %v\n%s", commit, err, output)
 	}

@@ -1,11 +1,11 @@
 package harness
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
-	"testing"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -16,7 +16,7 @@ import (
 )
 
 // HasPruned returns nil if a node has deleted the start of its history, or keeps no history.
-func HasPruned(t *testing.T, node devnet.Node) error {
+func HasPruned(ctx context.Context, node devnet.Node) error {
 	var err error
 	const first = hexutil.Uint64(1)
 	switch node.Role {
@@ -28,11 +28,11 @@ func HasPruned(t *testing.T, node devnet.Node) error {
 		}
 		return nil
 	case config.ChainRole:
-		err = jsonrpc.Call(t.Context(), node.URL, nil, "eth_getBlockByNumber", first, false)
+		err = jsonrpc.Call(ctx, node.URL, nil, "eth_getBlockByNumber", first, false)
 	case config.Settlement:
-		err = jsonrpc.Call(t.Context(), node.URL, nil, "keelhaul_getSettlementBlock", first)
+		err = jsonrpc.Call(ctx, node.URL, nil, "keelhaul_getSettlementBlock", first)
 	case config.Oracle:
-		err = jsonrpc.Call(t.Context(), node.URL, nil, "keelhaul_getVerdicts", first)
+		err = jsonrpc.Call(ctx, node.URL, nil, "keelhaul_getVerdicts", first)
 	default:
 		return nil
 	}

@@ -115,6 +115,7 @@ func found(t *testing.T) *life {
 	old := harness.BuildCommit(t, harness.ReleaseBefore)
 	harness.LinkGeth(t, old)
 	harness.LinkGeth(t, harness.Binary)
+	harness.TakeCores(t, harness.BusyNetwork)
 	dir, port := harness.Reserve(t)
 	l := &life{HandStarted: harness.ByHand(t, dir), t: t, chains: []string{"ferrow", "quay", "tallis"}}
 	l.inheritedUpTo = map[promise.Domain]uint64{}

@@ -122,7 +122,7 @@ func (l *life) awaitPruning() {
 	for _, node := range network.Nodes {
 		if node.Role != config.Sequencer && node.Name != archiveOracle && !devnet.HasEngine(network.Genesis, node) {
 			harness.Eventually(l.t, node.Name+" has pruned", func() error {
-				return harness.HasPruned(l.t, devnet.Node{Role: node.Role, URL: node.URL()})
+				return harness.HasPruned(l.ctx, devnet.Node{Role: node.Role, URL: node.URL()})
 			})
 		}
 	}

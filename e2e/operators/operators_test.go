@@ -56,6 +56,7 @@ func TestDashboardInABrowser(t *testing.T) {
 		t.Skip("install chromium, Node.js and npm to test the dashboard in a browser")
 	}
 	run(t, "npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund", "--prefer-offline")
+	harness.TakeCores(t, harness.BusyNetwork)
 	network := harness.Start(t, devnet.Options{})
 	run(t, "node", "dashboard.js", chromium, network.Gateway(0), fmt.Sprint(harness.Timeout.Milliseconds()))
 }

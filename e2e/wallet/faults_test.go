@@ -218,6 +218,7 @@ func TestAChainThatHasPrunedStillComesBack(t *testing.T) {
 
 // TestTheExampleClaimsEveryHiddenPromise runs the Go example while the sequencers cannot publish their promises (G37).
 func TestTheExampleClaimsEveryHiddenPromise(t *testing.T) {
+	t.Parallel()
 	example := filepath.Join(t.TempDir(), "example")
 	run(t, "go", "build", "-o", example, "./client/example")
 	// Claiming one promise after another takes over 3 s for each, and this window is too short for that.

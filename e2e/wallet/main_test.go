@@ -34,6 +34,7 @@ func TestUsers(t *testing.T) {
 	example := filepath.Join(t.TempDir(), "example")
 	run(t, "go", "build", "-o", example, "./client/example")
 
+	harness.TakeCores(t, harness.BusyNetwork)
 	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
 		// Twelve transfers to one recipient then take half of the recipient's share, and the next transfer costs more
 		// than the base fee.

@@ -2,6 +2,7 @@ package whole
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -15,11 +16,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/keelhaul/keelhaul/internal/testing/sim/overlay"
 )
@@ -57,8 +55,7 @@ func dependOnSources() {
 	}
 }
 
-// spinLimit ends a seed in which some goroutine never waits. A seed takes a few seconds. The limit counts the seed's own
-// processor time, because make test gives the seeds only what other tests leave.
+// spinLimit ends a seed in which some goroutine never waits. A seed takes a few seconds.
 const spinLimit = 5 * time.Minute
 
 // cores has an element for each seed that is being played, by whichever test.
@@ -68,16 +65,12 @@ var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
 func playSeed(program string, seed uint64, pinnedBug ...string) (story []byte, r result) {
 	cores <- struct{}{}
 	defer func() { <-cores }()
-	command := exec.Command(program, append([]string{fmt.Sprint(seed)}, pinnedBug...)...)
+	ctx, cancel := context.WithTimeout(context.Background(), spinLimit)
+	defer cancel()
+	command := exec.CommandContext(ctx, program, append([]string{fmt.Sprint(seed)}, pinnedBug...)...)
 	command.Env = []string{"GOMAXPROCS=1", "GOGC=off", "TZ=UTC", "GOCOVERDIR=" + *coverDir}
-	var output bytes.Buffer
-	command.Stdout, command.Stderr = &output, &output
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	check(command.Start())
-	seconds := uint64(spinLimit.Seconds())
-	_ = unix.Prlimit(command.Process.Pid, unix.RLIMIT_CPU, &unix.Rlimit{Cur: seconds, Max: seconds}, nil) // It may have ended.
-	err := command.Wait()
-	story = bytes.TrimSpace(output.Bytes())
+	story, err := command.CombinedOutput()
+	story = bytes.TrimSpace(story)
 	lastLine := bytes.LastIndexByte(story, '\n') + 1
 	if err != nil || json.Unmarshal(story[lastLine:], &r) != nil {
 		crash := story[max(0, bytes.Index(story, []byte("panic: ")), bytes.Index(story, []byte("fatal error: "))):]
