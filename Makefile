@@ -51,6 +51,7 @@ BUSY_LANES = build whole cores shared-work lint
 TIMED_LANES = networks overload units gateway
 LANES = $(BUSY_LANES) $(TIMED_LANES)
 RESULTS = run/test
+# The directory is a goal so that a stage without lanes does nothing.
 RUN_LANES = $(MAKE) --no-print-directory $(if $(filter 1 2 3 4 5 6 7,$(CORES)),-j1,-j) --silent $(RESULTS)
 # npm runs first, because Go's tools fail if its directory changes while they walk the tree.
 test: export PATH := $(PATH):$(CURDIR)/bin

@@ -22,6 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// Guarantees: G39.
 func TestEveryDeadlineThatAClientAcceptsFromARetiredKeyCanBeClaimed(t *testing.T) {
 	timings := map[string]struct {
 		slotMs, settlementBlockMs int64

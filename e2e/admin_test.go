@@ -21,6 +21,7 @@ import (
 
 // TestAnOperatorsOrders runs the commands of keelhaul admin under load. A paused chain stays paused while a sequencer's
 // machine is replaced and the leader changes, and nodes of other roles can move too (G31, G45).
+// Guarantees under load: G31, G45.
 func TestAnOperatorsOrders(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots, Tuning: func(u *config.Tuning) { u.LogMiB = 1 }})
 	testAdminRequestsNeedCredentials(t, s)

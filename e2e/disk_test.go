@@ -27,6 +27,7 @@ const leastSequenceJump = 1 << 20
 
 // TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning restarts a node of every role on a corrupt, an old and an empty disk,
 // under load (G23). It does so again after every node has pruned its history (G42).
+// Guarantees under load: G23, G42.
 func TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning(t *testing.T) {
 	s := busyUnderLoad(t, devnet.Options{
 		Genesis: func(g *genesis.Genesis) {
@@ -60,6 +61,7 @@ func TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning(t *testing.T) {
 
 // TestOnlyAFullCopyBringsServiceBack leaves one sequencer empty and one stale while the only full copy is paused.
 // Nothing is served until that copy returns, and then every promise is still known (G6, G22).
+// Guarantees under load: G22.
 func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	check(t, s.KeepDisks())
@@ -114,6 +116,7 @@ func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 
 // TestLostPromisesKeepTheSequencersDownUntilAnOverride twice destroys every copy of some promises. The sequencers serve
 // nothing until the operator orders an override, which skips all that the lost promises could hold (G4, G33).
+// Guarantees under load: G4, G33.
 func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) { shortSlots(g); g.SlotMs = 200 }})
 	fails(t, "nothing to override", s.admin("override", "--accept-lost-promises")...)

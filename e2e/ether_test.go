@@ -22,6 +22,7 @@ import (
 )
 
 // On a network where only Alice starts with ether, a chain joins, the record is lost, and a chain leaves.
+// Guarantees: G51.
 func TestAPublicNetworkNeitherMakesNorLosesEther(t *testing.T) {
 	t.Parallel()
 	const ferrow, quay = 0, 1

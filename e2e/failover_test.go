@@ -29,6 +29,7 @@ func shortSlots(g *genesis.Genesis) {
 // TestTheLossOfOneNodeHarmsNobody kills, pauses, isolates and cuts off the leader under load, and then kills a gateway,
 // an oracle and a settlement member. Each fault lasts until a promise made during the fault has been judged, and no
 // promise may break (G18, G28).
+// Guarantees under load: G18, G28.
 func TestTheLossOfOneNodeHarmsNobody(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	for _, do := range []string{"kill", "pause", "isolate", "cut"} {
@@ -48,6 +49,7 @@ func TestTheLossOfOneNodeHarmsNobody(t *testing.T) {
 
 // TestALeaderThatCannotReachSettlementServesOn blocks the leader's connections to settlement (G20). Promising stops
 // once the settlement status is half a grace period old, so the fault lasts longer than that.
+// Guarantees under load: G20.
 func TestALeaderThatCannotReachSettlementServesOn(t *testing.T) {
 	const grace = 24 * time.Second
 	s := underLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
@@ -67,6 +69,7 @@ func TestALeaderThatCannotReachSettlementServesOn(t *testing.T) {
 
 // TestFiveSequencersSurviveTheLossOfTwo twice takes away the leader and a follower under load. Service continues, and
 // no promise breaks (G21).
+// Guarantees under load: G21.
 func TestFiveSequencersSurviveTheLossOfTwo(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots, Sequencers: 5})
 	leader, followers := s.leader(config.Sequencer)
@@ -84,6 +87,7 @@ func TestFiveSequencersSurviveTheLossOfTwo(t *testing.T) {
 
 // TestALaggingAndAHaltedChainHarmNoOther delays Quay and pauses Tallis under load. Their open promises break and are
 // paid, and no leg misses on another chain (G26).
+// Guarantees under load: G26.
 func TestALaggingAndAHaltedChainHarmNoOther(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) { g.GraceBlocks = 12 }})
 	halted := s.gateway.promise(t, bundle(s.account.nextTx(ferrow), s.account.nextTx(tallis)))
@@ -105,6 +109,7 @@ func TestALaggingAndAHaltedChainHarmNoOther(t *testing.T) {
 
 // TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging pauses a follower, so that a majority needs the leader's own
 // disk, and then makes the leader's writes fail. The leader must exit without giving a receipt (G5, G25).
+// Guarantees under load: G25.
 func TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	s.checkServes()
@@ -131,6 +136,7 @@ func TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging(t *testing.T) {
 
 // TestARollingRestartRefusesAndBreaksNothing restarts the nodes one at a time under load, and no request may be refused
 // (G30). The chains are left out, because a chain is one process and its restart cannot go unnoticed.
+// Guarantees under load: G30.
 func TestARollingRestartRefusesAndBreaksNothing(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	terminate := func(name string) (finalLog string) {
@@ -160,6 +166,7 @@ func TestARollingRestartRefusesAndBreaksNothing(t *testing.T) {
 
 // TestARestartOfAPausedChainBreaksNothing restarts a chain under load as the runbook says: it pauses the chain, and
 // waits until every block that can have promises has sealed (G30).
+// Guarantees under load: G30.
 func TestARestartOfAPausedChainBreaksNothing(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	succeeds(t, s.admin("pause", "quay")...)

@@ -99,6 +99,7 @@ func TestAShortLagDelaysAReceiptAndItsBlock(t *testing.T) {
 
 // TestALagBreaksABundleAndItIsPaidOnce makes one of a bundle's two legs miss its block. The whole penalty is paid once,
 // even if the holder also claims it (G2).
+// Guarantees: G2.
 func TestALagBreaksABundleAndItIsPaidOnce(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) { g.GraceBlocks = 12 }})
@@ -159,6 +160,7 @@ func promiseAsQuayLags(
 
 // TestPromisesOutliveFaults injects one fault after another, each while a promise is open. The promise must be honored
 // and remembered (G1, G6). Unless all sequencers are down, new promises must be made during the fault.
+// Guarantees: G1.
 func TestPromisesOutliveFaults(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{})

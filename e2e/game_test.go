@@ -118,6 +118,7 @@ func (g *game) awaitRecorded(r *promise.Receipt) {
 // TestALyingOperatorPaysForEveryLie replaces the sequencers with one that reorders, drops, hides and double-books
 // promises, and then disappears. Every broken promise is paid once (G37), a conflict slashes the bond (G38), and the
 // oracles agree (G34).
+// Guarantees: G37.
 func TestALyingOperatorPaysForEveryLie(t *testing.T) {
 	t.Parallel()
 	g := startGame(t, devnet.Options{Genesis: func(g *genesis.Genesis) {

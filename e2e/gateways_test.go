@@ -22,6 +22,7 @@ import (
 
 // TestGatewaysComeAndGoAndNothingIsRefused adds and removes gateways under load. No request is refused, and the key of
 // a removed gateway is not accepted again (G32).
+// Guarantees under load: G32.
 func TestGatewaysComeAndGoAndNothingIsRefused(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	before := nodesOf(t, s.Dir)

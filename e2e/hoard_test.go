@@ -41,6 +41,7 @@ var hoarderAddresses = []string{nodesAddress, "127.0.0.2", "127.0.0.3", "127.0.0
 
 // TestHoardersShutNobodyOut lets hostile clients take all the memory and connections that they can, in six ways. Honest
 // clients must still be served, even at a hoarder's address (G44).
+// Guarantees: G44.
 func TestHoardersShutNobodyOut(t *testing.T) {
 	t.Parallel()
 	harness.TakeCores(t, harness.BusyNetwork)

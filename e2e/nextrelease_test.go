@@ -18,6 +18,7 @@ import (
 
 // TestTheNextReleaseIsInstalledOneNodeAtATime upgrades a network under load, and takes one sequencer back. The chains
 // stay as they are, so every kind of link carries two releases at some time.
+// Guarantees: G30.
 func TestTheNextReleaseIsInstalledOneNodeAtATime(t *testing.T) {
 	t.Parallel()
 	next, installed := buildNextRelease(t), filepath.Join(t.TempDir(), "keelhaul")

@@ -18,6 +18,7 @@ import (
 
 // TestAStaleOracleIsNotReadyAndGivesOnlyAnswersThatCannotChange cuts one oracle off from settlement, and then stops
 // settlement. A stale oracle refuses questions about the present, but still gives old verdicts (G27).
+// Guarantees: G27.
 func TestAStaleOracleIsNotReadyAndGivesOnlyAnswersThatCannotChange(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{})

@@ -59,6 +59,7 @@ func succeedsWith(t *testing.T, env []string, args ...string) {
 
 // TestAProductionNetworkIsClosedToStrangers starts a network with HTTPS and encrypted keys. The network serves clients,
 // but an unauthenticated client finds no fault switch, profile or peer port to use, and no log holds a secret (G44).
+// Guarantees: G44.
 func TestAProductionNetworkIsClosedToStrangers(t *testing.T) {
 	t.Parallel()
 	harness.TakeCores(t, harness.BusyNetwork) // Each node decrypts its keys.

@@ -113,6 +113,7 @@ func (d *largeFlood) end() {
 // TestInOverloadTheFloodIsRefusedAndOthersAreServed floods a gateway during a light load, and only the flood may be
 // refused (G16). Small blocks limit the log to 32 MiB/s, and the flood always has 32 MB waiting for answers, so it
 // overloads the network on a machine of any speed. It never has enough in flight to fill the gateway's backlog.
+// Guarantees under load: G16.
 func TestInOverloadTheFloodIsRefusedAndOthersAreServed(t *testing.T) {
 	s := busyUnderLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
 		shortSlots(g)
@@ -141,6 +142,7 @@ func TestInOverloadTheFloodIsRefusedAndOthersAreServed(t *testing.T) {
 // TestOverloadFigures measures overload (G16). It runs only with -measure, and prints the figures of
 // journal/overload.md. Each case confines one role to few cores, and offers the traffic of workloads/overload.json at a
 // multiple of what the network can then serve.
+// Guarantees: G16.
 func TestOverloadFigures(t *testing.T) {
 	if !*measure {
 		t.Skip("run with -measure -v")

@@ -25,6 +25,7 @@ import (
 
 // TestPromises checks a healthy network's promises and refusals (G3, G6, G9, G10, G12). The subtests share the network
 // and run one after the other, so each subtest knows that nobody else gets promises.
+// Guarantees: G6.
 func TestPromises(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
@@ -247,6 +248,7 @@ func testClaims(t *testing.T, g *gateway, network *config.Network) {
 
 // TestPenaltiesStayWithinTheCollateral reserves the whole escrow while settlement is paused. Further requests are
 // refused until verdicts free the escrow (G9, G36).
+// Guarantees: G9.
 func TestPenaltiesStayWithinTheCollateral(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) {

@@ -63,6 +63,7 @@ func fileOf(t *testing.T, r *promise.Receipt) string {
 
 // TestARolledBackNetworkStaysDownAndItsSuccessorsPayOldReceiptsOnce takes every disk but one chain's back. Later it
 // loses every disk of the successor, and goes on from a backup.
+// Guarantees: G35.
 func TestARolledBackNetworkStaysDownAndItsSuccessorsPayOldReceiptsOnce(t *testing.T) {
 	t.Parallel()
 	dir, port := harness.Reserve(t)

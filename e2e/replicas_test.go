@@ -16,6 +16,7 @@ import (
 
 // TestReplicasComeAndGoAndNothingIsRefused takes the sequencers and settlement's members from three to five and back
 // under load, and removes a leader each time. Then it replaces every certificate, and their authority.
+// Guarantees under load: G31.
 func TestReplicasComeAndGoAndNothingIsRefused(t *testing.T) {
 	s := busyUnderLoad(t, devnet.Options{Genesis: shortSlots})
 	before := nodesOf(t, s.Dir)

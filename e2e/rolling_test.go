@@ -14,6 +14,7 @@ import (
 
 // TestTheReleaseBeforeIsUpgradedWithNoStop upgrades every node of that release in turn, under its own load and audit.
 // One node of each role goes back, and the replicas among them lead. Then all run this release, and its rules start.
+// Guarantees under load: G30.
 func TestTheReleaseBeforeIsUpgradedWithNoStop(t *testing.T) {
 	t.Parallel()
 	old := startOldNetwork(t, harness.ReleaseBefore)

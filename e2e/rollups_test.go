@@ -34,6 +34,7 @@ var shop = common.Address{0x5b}
 
 // TestARollupJoinsChangesAndLeavesAndNoOtherIsRefused takes a chain through its life, under load and across two
 // failovers, while an outsider follows (G46, G47).
+// Guarantees: G46, G47.
 func TestARollupJoinsChangesAndLeavesAndNoOtherIsRefused(t *testing.T) {
 	s := underLoad(t, devnet.Options{})
 	connected, err := client.Dial(t.Context(), s.Gateway(1))

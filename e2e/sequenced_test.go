@@ -17,6 +17,7 @@ import (
 
 // TestAPromiseIsStreamedFoundAndListedThroughFailovers follows the stream while its gateway and each kind of sequencer
 // fail, and then finds the same promises by hash and by beneficiary (G53, G54).
+// Guarantees: G53.
 func TestAPromiseIsStreamedFoundAndListedThroughFailovers(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*harness.Timeout)

@@ -9,6 +9,7 @@ import (
 
 // TestFollowersThatShareTheWorkFailAndHarmNobody has the leader share its work at any load. It pauses one follower,
 // cuts the other off from the chains, and kills the leader. No promise may break (G18).
+// Guarantees under load: G18.
 func TestFollowersThatShareTheWorkFailAndHarmNobody(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots, Tuning: func(u *config.Tuning) { u.ShareMiBPerSecond = 1e-6 }})
 	s.checkServes()

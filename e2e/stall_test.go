@@ -14,6 +14,7 @@ import (
 
 // TestAStallOfAllDisksBreaksNoPromise stalls all sequencers' disks several times under load, and no promise may break
 // (G19). The first stall ends within the cut-off, and the later ones outlast every block that was open when they began.
+// Guarantees under load: G19.
 func TestAStallOfAllDisksBreaksNoPromise(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	stalls := []time.Duration{s.Config.Tuning.Cutoff / 2, 1500 * time.Millisecond, 4 * time.Second, 7500 * time.Millisecond}
@@ -54,6 +55,7 @@ func (g *gateway) tryOnce(r request) *promise.Receipt {
 // receipts must be honored (G22). The sequencers stay dead until the promised blocks have sealed, so only legs that
 // left before the kill can be included. A promise that was in flight and unsigned may break, and the audit checks that
 // it is paid.
+// Guarantees under load: G22.
 func TestTheDeathOfAllSequencersBreaksNoReceipt(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	for range 2 {

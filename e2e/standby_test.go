@@ -12,6 +12,7 @@ import (
 
 // TestAChainWithAStandbyLosesEitherNodeAndRefusesNothing adds a standby under load, takes each node away in turn, and
 // removes the standby again (G26, G30).
+// Guarantees under load: G28.
 func TestAChainWithAStandbyLosesEitherNodeAndRefusesNothing(t *testing.T) {
 	const standby = "quay.standby"
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})

@@ -62,6 +62,7 @@ func (g *gateway) quote(t *testing.T, chain int) quote {
 // TestAStufferCannotShutOthersOut lets attackers spend 10 ether a block to fill a chain's gas, its bytes, or one
 // recipient's share. At least 99% of the transfers that pay the suggested fee must still be promised (G15).
 // It needs many cores: without them, the attack on the bytes can be too slow to finish within a slot.
+// Guarantees: G15.
 func TestAStufferCannotShutOthersOut(t *testing.T) {
 	harness.TakeCores(t, harness.FloodedNetwork)
 	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) {

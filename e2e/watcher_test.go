@@ -121,6 +121,7 @@ func withinBudget(t *testing.T, what string, paid uint64) {
 
 // TestAWatcherGainsLittleWhenAChainStops kills one chain and pauses another, and buys penalties as soon as a user could
 // notice. No large penalty is sold, and neither outage costs more than the chain's budget (G14).
+// Guarantees: G14.
 func TestAWatcherGainsLittleWhenAChainStops(t *testing.T) {
 	t.Parallel()
 	network, g := startWatchedNetwork(t)
@@ -192,6 +193,7 @@ func fillLargeBudget(t *testing.T, g *gateway, chain int) {
 
 // TestAWatcherGainsLittleWhenBlocksDoNotReachSettlement buys penalties while no block can become final. The outage
 // costs at most the chain's budget, which is then restored only gradually (G14).
+// Guarantees: G14.
 func TestAWatcherGainsLittleWhenBlocksDoNotReachSettlement(t *testing.T) {
 	t.Parallel()
 	harness.TakeCores(t, harness.BusyNetwork)

@@ -51,6 +51,7 @@ func decode(t *testing.T, text []byte) *promise.Receipt {
 	return r
 }
 
+// Guarantees: G7.
 func TestValidVectors(t *testing.T) {
 	v := loadVectors(t)
 	for i, vector := range v.Valid {
@@ -73,6 +74,7 @@ func TestValidVectors(t *testing.T) {
 	}
 }
 
+// Guarantees: G7.
 func TestInvalidVectors(t *testing.T) {
 	v := loadVectors(t)
 	for _, vector := range v.Invalid {

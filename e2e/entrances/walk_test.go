@@ -27,6 +27,7 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
+// Guarantees: G44.
 func TestEveryEntranceIsChargedBoundedAndCanceled(t *testing.T) {
 	if err := os.Symlink(gethtest.Program(t), filepath.Join(filepath.Dir(harness.Binary), "geth")); err != nil {
 		t.Fatal(err)

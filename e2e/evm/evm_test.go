@@ -36,6 +36,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 
 // TestEVMChains runs dapps.test.js, then takes geth and its chain away in several ways, and at last has a second geth
 // import all that has happened.
+// Guarantees: G55, G56.
 func TestEVMChains(t *testing.T) {
 	harness.LinkGeth(t, harness.Binary)
 	harness.InstallNodeModules(t, "../..")

@@ -37,6 +37,7 @@ func newPerson(name string) person {
 
 // TestEtherMovesBetweenTheLedgerAndBothKindsOfChain runs a network where only a banker has ether, and the escrow is empty.
 // Quay has an EVM, and Tallis is simulated (G50, G51).
+// Guarantees: G50.
 func TestEtherMovesBetweenTheLedgerAndBothKindsOfChain(t *testing.T) {
 	harness.LinkGeth(t, harness.Binary)
 	banker, user, team := newPerson("banker"), newPerson("user"), newPerson("team")

@@ -63,6 +63,7 @@ func TestDashboardInABrowser(t *testing.T) {
 
 // TestStatusAndMetrics kills the leader and pauses a chain. Both keelhaul status and the new leader's metrics must
 // report the faults (G45).
+// Guarantees: G45.
 func TestStatusAndMetrics(t *testing.T) {
 	network := harness.Start(t, devnet.Options{})
 	testDeployedMetricsExist(t, network)
@@ -181,6 +182,7 @@ func TestTheRunbooksMoveOfAChainFitsItsInstallation(t *testing.T) {
 }
 
 // TestEveryAlertHasARunbook checks that each alert links to its own section of docs/operating.md (G45).
+// Guarantees: G45.
 func TestEveryAlertHasARunbook(t *testing.T) {
 	rules, guide := read(t, "../../deploy/alerts.yml"), read(t, "../../docs/operating.md")
 	alerts := regexp.MustCompile(`alert: Keelhaul(\w+)`).FindAllStringSubmatch(rules, -1)
@@ -199,6 +201,7 @@ func TestEveryAlertHasARunbook(t *testing.T) {
 
 // TestPrometheusTakesTheRules checks the Prometheus configuration with promtool, and plays the cases of
 // alerts_test.yml against the alerts (G45).
+// Guarantees: G45.
 func TestPrometheusTakesTheRules(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("install Prometheus, for promtool, to check the syntax of the alerts")

@@ -15,6 +15,7 @@ import (
 
 // TestAHostGetsItsOwnKeysAndUnitsAndNoOthers unpacks what keelhaul pack makes for one of three hosts. The archive must
 // hold the keys and units of that host's nodes only, and a node that moves away must not start there again (G45).
+// Guarantees: G45.
 func TestAHostGetsItsOwnKeysAndUnitsAndNoOthers(t *testing.T) {
 	net, root := t.TempDir(), t.TempDir()
 	const hosts = "host1,host10,host11" // The first name is a prefix of the others.

@@ -43,6 +43,7 @@ func hexOf(t *testing.T, tx *types.Transaction) string {
 
 // TestOldReceiptsAndSplitsArePaidFromAnArchive claims, with the command and with both clients, long after every member has
 // pruned the blocks (G37, G48).
+// Guarantees: G37.
 func TestOldReceiptsAndSplitsArePaidFromAnArchive(t *testing.T) {
 	t.Parallel()
 	harness.InstallNodeModules(t, root)
@@ -131,6 +132,7 @@ func awaitWithin(t *testing.T, limit time.Duration, what string, holds func() bo
 }
 
 // TestASplitAcrossAnOverrideIsPaidOnce loses the statement of a leg that has landed alone, with all sequencers' disks (G48).
+// Guarantees: G48.
 func TestASplitAcrossAnOverrideIsPaidOnce(t *testing.T) {
 	t.Parallel()
 	harness.InstallNodeModules(t, root)

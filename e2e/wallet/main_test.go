@@ -28,6 +28,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 
 // TestUsers runs every client, library and example against one healthy network (G11, G43). Its last subtest kills nodes
 // of that network while two clients trade.
+// Guarantees: G11, G43.
 func TestUsers(t *testing.T) {
 	harness.InstallNodeModules(t, root)
 	run(t, "npm", "test", "--workspace", "sdk")

@@ -16,6 +16,7 @@ import (
 
 // TestAMarketMakerIsPaidAndReconcilesThroughAFailover runs client/marketmaker, kills the leader, and halts Quay
 // (G1, G48, G49).
+// Guarantees: G49.
 func TestAMarketMakerIsPaidAndReconcilesThroughAFailover(t *testing.T) {
 	t.Parallel()
 	binary := filepath.Join(t.TempDir(), "marketmaker")

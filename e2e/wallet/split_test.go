@@ -40,6 +40,7 @@ func refusedBundle(t *testing.T, c *client.Client, victim *user) ([]*types.Trans
 }
 
 // TestAnOperatorWhoIncludesABoundLegAlonePaysOnce reports one split with the command and with both clients (G48).
+// Guarantees: G48.
 func TestAnOperatorWhoIncludesABoundLegAlonePaysOnce(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{Binary: buildSplitter(t), Genesis: func(g *genesis.Genesis) { g.Chains = g.Chains[:2] }})

@@ -22,6 +22,7 @@ import (
 
 // TestABatchThatWaitsInTheBookKeepsItsOrderThroughAFailover sends a bundle for a later block, and behind it a wallet's
 // transactions with a gap and a rival. The leader dies while all of them wait (G12).
+// Guarantees: G12.
 func TestABatchThatWaitsInTheBookKeepsItsOrderThroughAFailover(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{})

@@ -188,6 +188,7 @@ func TestTheBusiestConnectionDoesNotBearAllOfABacklog(t *testing.T) {
 }
 
 // TestAllIsNormalTwoSecondsAfterAnyTrouble has a load of four fifths of the capacity (G16, bug 930).
+// Guarantees: G16.
 func TestAllIsNormalTwoSecondsAfterAnyTrouble(t *testing.T) {
 	t.Parallel()
 	for name, trouble := range map[string]func(m *loadModel, usual ...*crowd){

@@ -318,6 +318,7 @@ func TestPromisesQueriesAndMetrics(t *testing.T) {
 	}
 }
 
+// Guarantees: G12.
 func TestPipelinedRequestsKeepTheirOrderThroughAFailover(t *testing.T) {
 	const count = 300
 	s := newTestNetwork(t)

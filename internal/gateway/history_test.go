@@ -29,6 +29,7 @@ func TestATransactionIsNotCalledBrokenWhileItMayHaveANewerPromise(t *testing.T) 
 	}
 }
 
+// Guarantees: G54.
 func TestAStageDoesNotGoBackWhenAChainIsSilent(t *testing.T) {
 	s := newTestNetwork(t)
 	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 1, script: past{}.decide}) // It rules out a renewal.

@@ -96,6 +96,7 @@ func TestPollsForVerdictsLeaveTheRateThatRequestsNeed(t *testing.T) {
 }
 
 // Each kind of call uses up its own rate for longer than any test runs, and must leave the other kinds theirs.
+// Guarantees: G57.
 func TestWaitingForVerdictsHasRatesOfItsOwn(t *testing.T) {
 	s := newTestNetwork(t, func(n *config.Topology) { n.Tuning.Limits.AddressRate = 1 })
 	methods := []string{"keelhaul_claim", "keelhaul_getEvents", "keelhaul_promise", "keelhaul_getVerdict"}

@@ -46,6 +46,7 @@ func TestMessagesThatAreStillBeingDecodedLeaveCapacityFreeToo(t *testing.T) {
 }
 
 // TestBacklogIsBounded sends requests that bypass reserve, as the further requests of a wallet's call do.
+// Guarantees: G16.
 func TestBacklogIsBounded(t *testing.T) {
 	for _, c := range []struct{ size, fit int }{{0, maxBacklog}, {1 << 20, 97}} {
 		g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})

@@ -258,6 +258,7 @@ func (m *loadModel) wantServed(when string, c *crowd, within time.Duration) {
 }
 
 // TestTheHeaviestClientLosesFirst offers at least three times the capacity, beside honest clients (G16).
+// Guarantees: G16.
 func TestTheHeaviestClientLosesFirst(t *testing.T) {
 	t.Parallel()
 	for name, floodBeside := range map[string]func(m *loadModel, honest *crowd) *crowd{
@@ -445,6 +446,7 @@ func TestALoadNearTheCapacityIsNotShed(t *testing.T) {
 
 // TestAFailoverIsNotOverloadButASlowLeaderIs uses leaders with little capacity to spare, so the backlog of each failover
 // takes seconds to drain.
+// Guarantees: G16.
 func TestAFailoverIsNotOverloadButASlowLeaderIs(t *testing.T) {
 	t.Parallel()
 	m := newLoadModel(t, 1)

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
+// Guarantees: G40.
 func TestASubscriptionOutlastsAnOutageButNotPruning(t *testing.T) {
 	s := newTestNetwork(t)
 	var failed atomic.Bool

@@ -19,6 +19,7 @@ import (
 )
 
 // Quay's blocks are lost, and have credited more payouts than Bob's account keeps.
+// Guarantees: G50.
 func TestUndonePayoutsComeFromTheRecordOrElseStopTheRecovery(t *testing.T) {
 	for _, source := range []string{"an oracle", "an archive", "nothing"} {
 		w := newWorld(t, members...)

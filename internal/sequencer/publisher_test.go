@@ -18,6 +18,7 @@ type testReaders struct {
 func (r *replica) HasReaders() bool                 { return r.readers.exist }
 func (r *replica) Publish(released history.Release) { r.readers.next = released.Next }
 
+// Guarantees: G53.
 func TestAPromiseIsShownOnlyOnceItsChainsHaveTheLegs(t *testing.T) {
 	c := newCluster(t)
 	g, messages := newTestGateway(c), 0

@@ -133,6 +133,7 @@ func TestALegThatMissedItsBlockStopsItsSenderAfterAStallOfAnyLength(t *testing.T
 	}
 }
 
+// Guarantees: G13.
 func TestALateLegWhoseBlockWaitsForItDoesNotStopItsSender(t *testing.T) {
 	c := newCluster(t)
 	c.loses = func(sent envelope) bool {
@@ -243,6 +244,7 @@ func TestAFollowerThatTrailsCannotMakeAChainLookQuick(t *testing.T) {
 	}
 }
 
+// Guarantees: G14.
 func TestAChainSellsLargePenaltiesOnlyWhileNobodyCanSeeTrouble(t *testing.T) {
 	r := newRig(t)
 	r.answerPings()

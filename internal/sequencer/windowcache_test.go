@@ -30,6 +30,7 @@ func TestEntriesCarryFewWindowsAndMissNoCutoff(t *testing.T) {
 	}
 }
 
+// Guarantees: G26.
 func TestAChainThatLiesPutsNothingLargeOrLastingIntoTheLog(t *testing.T) {
 	for name, lie := range map[string]func(*protocol.Pong){
 		"held legs":            func(m *protocol.Pong) { m.Held = make([]protocol.Cursor, 100_000) },

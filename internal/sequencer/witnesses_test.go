@@ -49,6 +49,7 @@ func TestRolledBackSequencersPassOverNoSilentChain(t *testing.T) {
 	}
 }
 
+// Guarantees: G26.
 func TestBadChainsKeepRestartedSequencersDownOnlyWithoutTheGatewaysOrAWaiver(t *testing.T) {
 	for _, test := range []struct {
 		silent, lying   []string

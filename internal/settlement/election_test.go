@@ -113,6 +113,7 @@ func TestSettlementRepairsWhatItCanProveAfterAllMembersHaveStopped(t *testing.T)
 	}
 }
 
+// Guarantees: G35.
 func TestSettlementStaysDownIfFinalBlocksMayBeLost(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]fault{

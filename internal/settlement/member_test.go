@@ -208,6 +208,7 @@ func playLossy(seed uint64) (r *rig, blocks []protocol.Header) {
 	return r, []protocol.Header{first.Header, second.Header, third.Header}
 }
 
+// Guarantees: G8.
 func TestEachStatementAndBlockIsRecordedOnceInOrder(t *testing.T) {
 	var want []promise.Sequence
 	for sequence := promise.Sequence(1); sequence < 1200; sequence++ {
@@ -265,6 +266,7 @@ func TestAMachineRestoredAfterEveryEntryEndsTheSameBlocks(t *testing.T) {
 	}
 }
 
+// Guarantees: G35.
 func TestTheFirstValidBlockAtAHeightWins(t *testing.T) {
 	r := newRig()
 	genesis := protocol.GenesisHeader(r.genesis, 0)
@@ -284,6 +286,7 @@ func TestTheFirstValidBlockAtAHeightWins(t *testing.T) {
 	}
 }
 
+// Guarantees: G28.
 func TestHeightStallsThroughAnOutageAndWaitsForTheWriter(t *testing.T) {
 	r := newRig()
 	wantHeight := func(want uint64) {

@@ -286,6 +286,7 @@ func TestWipedNodesComeBackAfterPruningAndAReplayAgrees(t *testing.T) {
 	}
 }
 
+// Guarantees: G27.
 func TestAMemberWithoutAMajorityGivesOnlyAnswersThatCannotChange(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)

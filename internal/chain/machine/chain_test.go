@@ -76,6 +76,7 @@ func TestEachPositionIsTakenOnce(t *testing.T) {
 	Want(t, "counts", r.Counts, Counts{Executed: 3, Repeated: 1, Rejected: 5, Pulls: 1})
 }
 
+// Guarantees: G3.
 func TestALateLegIsDroppedAndTheSendersNextIsVoid(t *testing.T) {
 	r := newReadyRig(t)
 	WantHashes(t, r.seal().Hashes)

@@ -37,6 +37,7 @@ var evmSeeds = flag.Uint64("evm-seeds", 1, "how many seeds TestTheBookNeverPromi
 // TestTheBookNeverPromisesWhatGethRejects has the real book decide hostile transactions, most of which spend nearly all
 // that it allows. Blocks are missed in part or whole, and execution and finality lag. geth is killed, emptied and led
 // onto lost blocks, and the chain restarts. The only voids may be those after a missed leg of the same sender.
+// Guarantees: G55, G56.
 func TestTheBookNeverPromisesWhatGethRejects(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it needs geth, whose first build takes minutes")

@@ -32,6 +32,7 @@ func (r *rig) gainOf(address common.Address) int64 {
 	return int64(balance.Sub(&balance, r.Genesis.InitialBalance).Uint64())
 }
 
+// Guarantees: G52.
 func TestAFeeRecipientGetsBackOnlyHalfOfWhatBuysItsPenalties(t *testing.T) {
 	r := newPayingRig(t)
 	r.Legs(1, 0, Alice.Pay(0))

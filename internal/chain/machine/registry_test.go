@@ -35,6 +35,7 @@ func TestAChangeOfTheGasLimitVoidsNoPromisedLeg(t *testing.T) {
 	})
 }
 
+// Guarantees: G47.
 func TestAMirrorTakesOnlyTheBlocksThatWereSealed(t *testing.T) {
 	r := newReadyRig(t)
 	r.Legs(1, 0, Alice.Pay(0), Alice.Pay(5), Bob.Pay(0))

@@ -32,6 +32,7 @@ func everyEvidence(yield func(sealEvidence) bool) {
 	}
 }
 
+// Guarantees: G19.
 func TestTheRuleForSealingInEveryCase(t *testing.T) {
 	for e := range everyEvidence {
 		last := e.lastSealable()

@@ -238,6 +238,7 @@ func TestGoEthereumReadsEachKindOfTransactionBack(t *testing.T) {
 		`{"oldestBlock":"0x0","baseFeePerGas":["0x5f5e100","0x5f5e100"],"gasUsedRatio":[0],"reward":[["0x0"]]}`)
 }
 
+// Guarantees: G24.
 func TestAHashThatTheDiskHasGarbledIsNeverServedOrDenied(t *testing.T) {
 	for _, indexed := range []bool{false, true} {
 		s := serve(t, machinetest.NewReadyRig(t))

@@ -169,6 +169,7 @@ func TestAPossibleLossStartsASessionWithAllUnansweredRequests(t *testing.T) {
 	}
 }
 
+// Guarantees: G10.
 func TestOnlyWhatWasNeverSentIsUnavailable(t *testing.T) {
 	for _, disconnected := range []bool{false, true} {
 		h := newHarness()
@@ -449,6 +450,7 @@ func (w *lossyNetwork) admit(t *testing.T, s *protocol.Submit) {
 	w.transit = append(w.transit, packet{w.leader(), forwardertest.Answer(s)})
 }
 
+// Guarantees: G12.
 func TestOrderUnderLossAndFailover(t *testing.T) {
 	outcomes := map[refusal.Reason]int{}
 	for run := range uint64(200) {

@@ -204,6 +204,7 @@ func TestAReaderResumesWithinABatchOrLearnsOfItsLoss(t *testing.T) {
 	})
 }
 
+// Guarantees: G53.
 func TestASlowReaderIsDroppedAndOneThatABurstOvertakesIsNot(t *testing.T) {
 	play(t, func(t *testing.T, s *sequencers) {
 		slow, overtaken := s.subscribe(t, `{}`), s.subscribe(t, `{}`)

@@ -101,6 +101,7 @@ func (s *crowdedServer) wantCloseFrame(ws *websocket.Conn) {
 	}
 }
 
+// Guarantees: G57.
 func TestAFullPortClosesIdleConnectionsFirst(t *testing.T) {
 	s := newCrowdedServer(t, 4, 1024)
 	withKey := []*websocket.Conn{s.open(1, "?key=secret", "quick"), s.open(1, "?key=secret", "quick")}
@@ -127,6 +128,7 @@ func TestAFullPortClosesIdleConnectionsFirst(t *testing.T) {
 	}
 }
 
+// Guarantees: G57.
 func TestAConnectionThatMustMakeRoomGetsItsAnswersFirst(t *testing.T) {
 	s := newCrowdedServer(t, 1, 1024)
 	ws := s.open(1, "", "quick")
@@ -154,6 +156,7 @@ func TestAConnectionThatMustMakeRoomGetsItsAnswersFirst(t *testing.T) {
 	}
 }
 
+// Guarantees: G57.
 func TestCallsKeepTheirAnswersHoweverManyConnectionsMustMakeRoom(t *testing.T) {
 	const calls = 3 // One has the slot, and one is kept for its answer.
 	s := newCrowdedServer(t, 1, 1024)
@@ -229,6 +232,7 @@ func TestAClientThatLosesItsRelayedCallsKeepsItsOtherAnswers(t *testing.T) {
 	expect(heavy, true)
 }
 
+// Guarantees: G57.
 func TestIdleSubscribersLeaveAllMemoryToOthers(t *testing.T) {
 	s := newCrowdedServer(t, 1000, 1)
 	for address := 1; address <= 50; address++ {

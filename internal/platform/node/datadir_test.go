@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/manifest"
 )
 
+// Guarantees: G5.
 func TestAReplicaRefusesAListOfMembersThatIsNotItsDisks(t *testing.T) {
 	for _, role := range []config.Role{config.Sequencer, config.Settlement} {
 		dir, g := t.TempDir(), genesis.Default(time.Now())

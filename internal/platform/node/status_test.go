@@ -15,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
+// Guarantees: G24.
 func TestANodeThatHasReadDamagedDataIsNotReady(t *testing.T) {
 	dir := t.TempDir()
 	log, err := disk.Open(dir, disk.Options{})

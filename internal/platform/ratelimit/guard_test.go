@@ -103,6 +103,7 @@ func TestEveryRequestThatIsNoJSONRPCIsCharged(t *testing.T) {
 	}
 }
 
+// Guarantees: G44.
 func TestEveryWayInIsCharged(t *testing.T) {
 	for name, request := range map[string]string{
 		"a bad request line":        "nonsense\r\n\r\n",

@@ -244,6 +244,7 @@ func TestAPrunedCopyOfAnotherNetworksRecordIsRefused(t *testing.T) {
 	}
 }
 
+// Guarantees: G34.
 func TestReplayGivesTheLiveDigest(t *testing.T) {
 	t.Parallel()
 	g, short, long, archive := storetest.BulkyGame(t), t.TempDir(), t.TempDir(), t.TempDir()

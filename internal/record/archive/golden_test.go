@@ -25,6 +25,7 @@ const (
 
 var goldenRecord = File{Path: "../testdata/" + fmt.Sprintf(archiveName, 1, 80), First: 1, Last: 80}
 
+// Guarantees: G34.
 func TestTheGoldenRecordIsJudgedAsEver(t *testing.T) {
 	if *rewrite {
 		writeGolden(t)

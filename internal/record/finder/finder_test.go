@@ -117,6 +117,7 @@ func TestEveryKeyIsFoundThroughMergesRestartsAndPruning(t *testing.T) {
 	wantAll(t, openSmall(t, dir, s), blocks[first-1:])
 }
 
+// Guarantees: G54.
 func TestADamagedRunIsNeverTakenForAnAbsence(t *testing.T) {
 	blocks := makeBlocks(t, 0, 9, 200)
 	for name, damage := range map[string]func(path string) error{

@@ -57,6 +57,7 @@ func readyServiceOf(t *testing.T, g *rulestest.Game, retainMiB int64) *Service {
 	return q
 }
 
+// Guarantees: G40.
 func TestEventsHoldEachPromiseAndVerdictOnce(t *testing.T) {
 	g := rulestest.SmallGame(t)
 	var logged []*promise.Promise

@@ -60,6 +60,7 @@ func statementOf(t testing.TB, url string, account common.Address, since time.Ti
 }
 
 // The random game has hidden promises, repeated claims, conflicts, debts and their repayments.
+// Guarantees: G54.
 func TestAStatementLeadsFromNothingToTheLedgersBalance(t *testing.T) {
 	g := rulestest.PlayedGame(t, 150)
 	url, kindsSeen, judged := serveHistory(t, g, 99), map[string]int{}, map[client.Status]uint64{}
@@ -139,6 +140,7 @@ func TestAnArchiveKeepsWhatItsRetentionWouldPrune(t *testing.T) {
 }
 
 // All hashes of a game share one key of the index.
+// Guarantees: G54.
 func TestAHashFindsItsNewestPromise(t *testing.T) {
 	g := rulestest.SmallGame(t)
 	bundle := g.AddStatement(g.Promise(7, 4, g.Leg(rulestest.Ferrow, 1, 0, 1), g.Leg(rulestest.Quay, 1, 0, 2)))

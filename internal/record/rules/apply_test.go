@@ -10,8 +10,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
@@ -70,6 +70,7 @@ func TestABundleIsJudgedWhenItsLastBlockIsFinal(t *testing.T) {
 	}
 }
 
+// Guarantees: G2.
 func TestAHaltedChainIsPaidForAtTheDeadlineEvenIfTheLegLandsLater(t *testing.T) {
 	g := rulestest.SmallGame(t)
 	late := g.AddStatement(g.Promise(10, 3, g.Leg(rulestest.Ferrow, 1, 0, 1), g.Leg(rulestest.Quay, 1, 0, 2)))
@@ -138,6 +139,7 @@ func TestAClaimInTheLastBlockOfItsWindowIsDone(t *testing.T) {
 	wantCheck(g, g.ClaimOf(hidden), true, nil)
 }
 
+// Guarantees: G1.
 func TestAPromiseIsPaidOnceInAnyOrderOfStatementAndClaims(t *testing.T) {
 	for _, deadline := range []uint64{3, 40} { // The claim window of deadline 40 outlasts the look-back.
 		for _, statementAt := range []uint64{1, 2, 4, 30} {
@@ -199,6 +201,7 @@ func testRefusedReceipts(t *testing.T, g *rulestest.Game, lastBlock uint64) {
 	}
 }
 
+// Guarantees: G37.
 func TestAHiddenPromiseTakesFreeEscrowThenTheBondThenTheNextDeposit(t *testing.T) {
 	g := rulestest.SmallGame(t)
 	recorded := g.AddStatement(g.Promise(900, 4, g.Leg(rulestest.Quay, 1, 0, 1)))
@@ -213,6 +216,7 @@ func TestAHiddenPromiseTakesFreeEscrowThenTheBondThenTheNextDeposit(t *testing.T
 	wantBalances(g, balances{escrow: 50, alice: 3400})
 }
 
+// Guarantees: G38.
 func TestAConflictSlashesOnceAndAfterItsVictimsArePaid(t *testing.T) {
 	g := rulestest.SmallGame(t)
 	first := g.AddStatement(g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 0, 1)))
@@ -239,6 +243,7 @@ func TestAConflictSlashesOnceAndAfterItsVictimsArePaid(t *testing.T) {
 	wantCheck(g, g.ConflictOf(second, honest), false, refusal.ClaimExpired)
 }
 
+// Guarantees: G39.
 func TestAWithdrawalCannotOutrunAClaimOrAnOpenPromise(t *testing.T) {
 	g := rulestest.SmallGame(t)
 	wantCheck(g, g.OperatorTxOf(record.Withdraw, 1001, common.Address{}), false, refusal.Malformed)
@@ -308,6 +313,7 @@ func TestOfTwoEqualOperatorTxsWithOneNonceOnlyOneIsDone(t *testing.T) {
 	wantBalances(g, balances{escrow: 1005, bond: 2007})
 }
 
+// Guarantees: G39.
 func TestARetiredKeyBindsForWhatItCouldSignWhileListed(t *testing.T) {
 	g := rulestest.SmallGame(t)
 	leg := g.Leg(rulestest.Ferrow, 1, 0, 1)
@@ -350,6 +356,7 @@ func TestAbsurdPromisesNeitherOverflowNorBlockTheSlash(t *testing.T) {
 	}
 }
 
+// Guarantees: G40.
 func TestPrunedHistoryIsNeverUnknown(t *testing.T) {
 	g := rulestest.SmallGame(t)
 	g.Seal(rulestest.Quay, 1)

@@ -38,6 +38,7 @@ func TestAnAddedChainIsJudgedAlikeByEveryReplay(t *testing.T) {
 	}
 }
 
+// Guarantees: G46.
 func TestAChainLeavesOnlyOnceItsPromisesAreJudged(t *testing.T) {
 	g := rulestest.SmallGame(t)
 	skerry := g.AddSkerry()
@@ -68,6 +69,7 @@ func TestAChainLeavesOnlyOnceItsPromisesAreJudged(t *testing.T) {
 	}
 }
 
+// Guarantees: G46.
 func TestAMistakeAboutAChainChangesNothing(t *testing.T) {
 	type terms = record.ChainTerms
 	g := rulestest.SmallGame(t)

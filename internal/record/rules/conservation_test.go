@@ -30,6 +30,7 @@ func TestAnAddedChainMakesNoEtherFromRelease4On(t *testing.T) {
 	}
 }
 
+// Guarantees: G52.
 func TestNoChainHasAnothersFeeRecipientWithoutASurety(t *testing.T) {
 	pledge := func(g *rulestest.Game) {
 		transfer := g.TransferOf(rulestest.Quay, 0, 300)

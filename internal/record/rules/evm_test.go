@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record"
 )
 
+// Guarantees: G55.
 func TestTheBlockOfAnEVMChainMustBeWhatItsEthereumHeaderSays(t *testing.T) {
 	g := genesis.Default(time.Unix(1000, 0))
 	g.Chains[0].UseEVM()

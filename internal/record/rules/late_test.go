@@ -173,6 +173,7 @@ func TestExcerptsNeedNothingFromBeforeTheirBlock(t *testing.T) {
 }
 
 // TestLateClaimsPayExactlyTheBrokenPromisesThatWereNotPaid judges the legs from the blocks themselves.
+// Guarantees: G37.
 func TestLateClaimsPayExactlyTheBrokenPromisesThatWereNotPaid(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		player, blocks := newPlayer(t)

@@ -15,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// Guarantees: G48.
 func TestASplitIsPaidOnceLongAfterItsWindow(t *testing.T) {
 	g := splitGame(t, genesis.Release6)
 	var swaps []*swap

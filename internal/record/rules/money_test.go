@@ -55,6 +55,7 @@ func creditsForBook(g *rulestest.Game, chain int, address common.Address) (sum u
 	return sum
 }
 
+// Guarantees: G50.
 func TestAForgedOrReplayedPayoutMovesNothing(t *testing.T) {
 	g := rulestest.SmallGame(t)
 	g.PayBob(ferrow, 100)
@@ -175,6 +176,7 @@ func TestADepositComesOutOfABalanceOnceAndAWithdrawalGoesToOne(t *testing.T) {
 }
 
 // Ferrow claims huge fees and a payout that nobody has ordered, and the operator would take any deposit from it.
+// Guarantees: G51.
 func TestNoMoreEtherLeavesALyingChainThanItWasGiven(t *testing.T) {
 	g := publicGame(t)
 	g.PayBob(ferrow, 40)
@@ -198,6 +200,7 @@ func TestNoMoreEtherLeavesALyingChainThanItWasGiven(t *testing.T) {
 }
 
 // Bob runs Ferrow, has pledged 300 wei for it, and breaks promises to himself there.
+// Guarantees: G52.
 func TestWhoeverHasPledgedASuretyGainsNothingByMakingItsChainLag(t *testing.T) {
 	g, terms := publicGame(t), &record.ChainTerms{Name: "ferrow"}
 	wantCheck(g, g.DepositOf(record.DepositSurety, 300, g.TransferOf(ferrow, 0, 300), terms), false, refusal.Malformed)
@@ -282,6 +285,7 @@ func survivorAt(inVault uint64, headers ...protocol.Header) rules.ChainRemains {
 	return rules.ChainRemains{Head: head.Number, Survivor: &transit.Survivor{Head: head, Headers: headers, Account: account}}
 }
 
+// Guarantees: G50.
 func TestASuccessorDoesNotPayAgainWhatOnlyTheChainRemembers(t *testing.T) {
 	old := publicGame(t)
 	old.PayBob(ferrow, 10)

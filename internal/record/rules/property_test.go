@@ -31,6 +31,7 @@ func newPlayer(t *rapid.T) (player *rulestest.RandomPlayer, blocks int) {
 			Draw(t, "blocks")
 }
 
+// Guarantees: G36.
 func TestUnitsAreConservedUnderAnyHistory(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		player, blocks := newPlayer(t)

@@ -59,6 +59,7 @@ func TestASuccessorRepeatsMoreUndonePayoutsThanAnAccountKeeps(t *testing.T) {
 }
 
 // Bob deposits 100 wei to the bond, and 300 to Quay's surety.
+// Guarantees: G51.
 func TestASuccessorKeepsEachDepositForItsPurpose(t *testing.T) {
 	for name, c := range map[string]struct{ isAnnounced, isFinal, isOnChain, hasBlocks bool }{
 		"only the chain has them":     {false, false, true, true},

@@ -158,6 +158,7 @@ func TestAReplacedLegIsShownByItsBodyAndPaysTheOtherSender(t *testing.T) {
 	s.wantPaidOnce(report, rulestest.AddressOf(rulestest.StandbyKey))
 }
 
+// Guarantees: G48.
 func TestAnHonestPromiseThatBreaksIsNoSplit(t *testing.T) {
 	s := newSwap(splitGame(t, genesis.Release3), 0)
 	p := s.AddStatement(s.honestPromise())

@@ -252,6 +252,7 @@ func (r *rig) at(leg promise.Leg, block promise.BlockNumber, position promise.Po
 	}
 }
 
+// Guarantees: G9.
 func TestASpillClosesTheBlockBehindIt(t *testing.T) {
 	r := newRig(t)
 	r.at(r.promised(spend{from: 1, gas: 60_000}).Legs[0], 5, 0)
@@ -270,6 +271,7 @@ func TestASpillClosesTheBlockBehindIt(t *testing.T) {
 	r.refused(refusal.BlockFull, r.request(spend{chain: quay, from: 4, data: 900}))
 }
 
+// Guarantees: G9.
 func TestOpenPromisesCountAgainstTheSender(t *testing.T) {
 	r := newRig(t)
 	most := uint256.NewInt(0.6e18)
@@ -291,6 +293,7 @@ func TestOpenPromisesCountAgainstTheSender(t *testing.T) {
 	r.at(r.promised(onCredit).Legs[0], 6, 0)
 }
 
+// Guarantees: G9.
 func TestABusyRecipientIsRefusedAndNeverSpilled(t *testing.T) {
 	r := newRig(t, func(g *genesis.Genesis) { g.AccountGasShareBps = 5000 })
 	r.promised(spend{from: 1, to: 9}, spend{from: 2, to: 9})
@@ -325,6 +328,7 @@ func TestPenaltiesAreReservedUntilTheVerdict(t *testing.T) {
 	r.refused(refusal.NonceTooLow, r.request(spend{chain: quay, from: 3, to: 1})) // The leg may still be included.
 }
 
+// Guarantees: G13.
 func TestASenderStopsWhenALegIsUnacknowledgedAtItsSeal(t *testing.T) {
 	r := newRig(t)
 	r.promised(spend{from: 1})
@@ -344,6 +348,7 @@ func TestASenderStopsWhenALegIsUnacknowledgedAtItsSeal(t *testing.T) {
 	r.refused(refusal.ChainLagging, r.request(spend{chain: quay, from: 5}, spend{from: 5}))
 }
 
+// Guarantees: G6.
 func TestARequestKeepsItsPromiseForAMinute(t *testing.T) {
 	r := newRig(t)
 	first := r.promised(spend{from: 1})
@@ -425,6 +430,7 @@ func TestAnOverrideImportsMoreBlocksThanAStatusDescribes(t *testing.T) {
 
 // Whatever is requested and whatever is included, the invariants of the package hold, and a book that is restored from
 // a checkpoint at any point is the same book.
+// Guarantees: G3.
 func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := newRig(t, func(g *genesis.Genesis) {

@@ -22,6 +22,7 @@ func newEVMRig(t *testing.T) *rig {
 	})
 }
 
+// Guarantees: G55.
 func TestUnusedGasBuysNoPenalty(t *testing.T) {
 	r := newEVMRig(t)
 	if p := r.promised(spend{from: 1, gas: ethtx.MaxGas}); p.Penalty != *uint256.NewInt(plainPenalty) {
@@ -41,6 +42,7 @@ func TestOnlyAQuarterOfABlockIsSoldAsUnpaidGas(t *testing.T) {
 	r.promised(spend{from: 1, nonce: 3, gas: 4 * 21_000, price: genesis.DefaultBaseFee})
 }
 
+// Guarantees: G55.
 func TestNoMoreGasIsPromisedThanSlowContractsRunInTime(t *testing.T) {
 	r := newEVMRig(t)
 	heavy := func(nonce uint64) spend { return spend{from: 1, nonce: nonce, gas: 10e6, price: 50 * gwei} }
@@ -65,6 +67,7 @@ func TestOnlyAFinalBlocksCreditsPayAnyone(t *testing.T) {
 	r.promised(spend{from: 3})
 }
 
+// Guarantees: G15.
 func TestGasThatIsNeverUsedKeepsOutNoTransfer(t *testing.T) {
 	r, next := newEVMRig(t), uint64(0)
 	send := func(gas, price uint64, want refusal.Reason) {

@@ -91,6 +91,7 @@ func TestTheLogTakesOnlyTheCreditsThatPromisedGasCanCause(t *testing.T) {
 	}
 }
 
+// Guarantees: G52.
 func TestAChainSellsNoMorePenaltiesThanItsSuretyCovers(t *testing.T) {
 	r := newBudgetRig(t)
 	r.status.Chains[ferrow].Surety = uint256.NewInt(2*topLarge + 3*topOrdinary)

@@ -68,6 +68,7 @@ func (s *stuffer) buy(limit float64) (wei float64) {
 	}
 }
 
+// Guarantees: G15.
 func TestTenEtherABlockShutsNobodyOut(t *testing.T) {
 	for name, s := range map[string]*stuffer{
 		"by gas":                   {shape: spend{gas: bigGas}, legs: 16},

@@ -24,6 +24,7 @@ func TestNoPromiseIsForABlockAfterTheLastAcceptableOne(t *testing.T) {
 	}
 }
 
+// Guarantees: G12.
 func TestACopyOfARefusedRequestIsNotAdmittedBehindALaterRequest(t *testing.T) {
 	r := newRig(t)
 	first, second := r.request(spend{chain: quay, from: 1}), r.request(spend{chain: ferrow, from: 1})

@@ -47,6 +47,7 @@ func bind(r *protocol.Request, legs ...int) *protocol.Request {
 	return r
 }
 
+// Guarantees: G48.
 func TestTheHolderOfABundleCannotLandOneLegAlone(t *testing.T) {
 	for _, r := range []*rig{newRig(t), newEVMRig(t)} {
 		swap := r.request(spend{chain: ferrow, from: 1, to: 2}, spend{chain: quay, from: 2, to: 1})
@@ -129,6 +130,7 @@ func TestANamedPenaltyIsExactOrRefused(t *testing.T) {
 }
 
 // The stuffer takes a recipient, or the chain, through all its prices.
+// Guarantees: G49.
 func TestAQuoteIsTheLowestPriceThatAdmits(t *testing.T) {
 	for _, s := range []*stuffer{
 		{rig: newMarket(t), shape: spend{gas: bigGas}, legs: 1, oneRecipient: true},

@@ -289,6 +289,7 @@ func TestNoWaitOutlastsAnOutageInWhichTheBooksClockStoodStill(t *testing.T) {
 	w.expect("unavailable 6.0")
 }
 
+// Guarantees: G10.
 func TestExpiredIsFinalWhateverALaterLeadersClockShows(t *testing.T) {
 	r := newRig(t)
 	now := uint64(r.genesis.SealMs(ferrow, 3))

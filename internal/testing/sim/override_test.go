@@ -53,6 +53,7 @@ func (s story) dropFromSequencers(isDropped func(message any) bool) {
 }
 
 // No disk proves that the last entry was decided, so only the receipt does.
+// Guarantees: G1.
 func TestAClaimOfTheLastReceiptBeforeAnOverrideIsJudgedAndPaidRightly(t *testing.T) {
 	t.Parallel()
 	for verdict, paid := range map[string]string{"honored": "0 ether", "broken": "0.02 ether"} {
@@ -87,6 +88,7 @@ func TestAClaimOfTheLastReceiptBeforeAnOverrideIsJudgedAndPaidRightly(t *testing
 
 // The first override's only promise reaches neither settlement nor a chain that survives, and every sequencer's disk
 // goes back to before it.
+// Guarantees: G33.
 func TestAnOverrideSkipsALostOneWhateverTheClocksSay(t *testing.T) {
 	t.Parallel()
 	for _, skew := range []millis{-3_600_000, 0, 3_600_000} {

@@ -7,6 +7,7 @@ import (
 )
 
 // TestSharedWork plays the scenarios of TestSeeds and TestStalls with followers that deliver and check.
+// Guarantees: G18.
 func TestSharedWork(t *testing.T) {
 	playSeeds(t, func(seed uint64, logOutput io.Writer) Result {
 		w := newWorldOf(append([]scenario{failovers, failovers, storm, storm, storm, disaster}, stallScenarios...), seed, logOutput)

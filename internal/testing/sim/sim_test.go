@@ -62,6 +62,8 @@ func report(t *testing.T, seed uint64, r Result) {
 //
 //	go test ./internal/testing/sim -run Seeds -timeout 0 -v -first 0 -seeds 100000
 //	go test ./internal/testing/sim -run Seeds -v -first 42 -seeds 1
+//
+// Guarantees: G53, G54.
 func TestSeeds(t *testing.T) {
 	count, totals := playSeeds(t, Run)
 	if count >= 200 {

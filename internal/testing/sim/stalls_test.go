@@ -23,6 +23,8 @@ import (
 //
 //	go test ./internal/testing/sim -run TestStalls -timeout 0 -v -first 0 -seeds 100000
 //	go test ./internal/testing/sim -run TestStalls -v -first 42 -seeds 1
+//
+// Guarantees: G19, G22.
 func TestStalls(t *testing.T) {
 	count, totals := playSeeds(t, func(seed uint64, logOutput io.Writer) Result {
 		w := newWorldOf(stallScenarios, seed, logOutput)

@@ -36,6 +36,7 @@ func playAtTheWorstInstant(t *testing.T, seed uint64, fault func(*world)) []Viol
 
 // The pause lasts until long after the block is due. A sequencer measures time by the longer of its two clocks, so to it
 // a suspension of its machine is such a pause too.
+// Guarantees: G19.
 func TestAPauseOfAllSequencersInsideADecisionBreaksNoPromise(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {

@@ -27,6 +27,7 @@ func TestTheSearchFindsEachMissingSafeguard(t *testing.T) {
 	}
 }
 
+// Guarantees: G31.
 func TestTheProtocolIsSafeInEveryState(t *testing.T) {
 	models := flawed
 	if *deep {

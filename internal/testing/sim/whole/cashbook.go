@@ -90,7 +90,7 @@ func (w *network) judgePages(n *node) {
 	for chain, held := range w.payoutsOn(n) {
 		id := w.Genesis.Chains[chain].ChainID
 		inherited := payments.Decode(protocol.StartHeader(w.Genesis, chain).Payments).PayoutCount // The inheritance has those.
-		if held <= max(n.recoveredPayouts[id], inherited) || id == w.leavingID { // A closed chain's payouts may go back to the ledger.
+		if held <= max(n.recoveredPayouts[id], inherited) || id == w.leavingID {                  // A closed chain's payouts may go back to the ledger.
 			continue
 		}
 		w.judge.counts["payouts compared with their disk's pages"]++

@@ -100,6 +100,7 @@ func playSeeds(program string, first, step, count uint64, report func(seed uint6
 	players.Wait()
 }
 
+// Guarantees: G53, G54.
 func TestSeeds(t *testing.T) {
 	t.Parallel()
 	dependOnSources()
