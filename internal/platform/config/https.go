@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -8,6 +9,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"net"
@@ -52,7 +54,8 @@ func IssueFirstHTTPS(dir string, node Node) (isIssued bool, err error) {
 // certifyHost adds to files a self-signed certificate for the gateway's host, and appends it to the TrustFile there.
 func certifyHost(files map[string][]byte, gateway Node, key crypto.Signer) {
 	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: gateway.Name},
+		// Of the trusted certificates with one subject, OpenSSL tries only the first. So no two have the same.
+		Subject:   pkix.Name{CommonName: gateway.Name, SerialNumber: rand.Text()},
 		NotBefore: time.Now().Add(-time.Hour),
 		NotAfter:  time.Now().AddDate(2, 0, 0),
 	}
@@ -99,18 +102,30 @@ func IsDueForRenewal(gateway Node, c *x509.Certificate) bool {
 	return left < RenewalNotice && (IsGenerated(gateway, c) || left < c.NotAfter.Sub(c.NotBefore)/4)
 }
 
-// renewHTTPS replaces a node's generated certificate if that is due. The old one stays trusted, because the gateway
-// serves it until it restarts.
+// renewHTTPS replaces a node's generated certificate if that is due, or if another hides it from clients. The old one
+// stays trusted, because the gateway serves it until it restarts.
 func (n *Network) renewHTTPS(node Node) error {
 	settings, _ := n.PublicTLS(node) // A certificate from an authority may be only on its host.
 	if settings == nil {
 		return nil
 	}
 	current := &settings.Certificates[0]
-	if !IsGenerated(node, current.Leaf) || !IsDueForRenewal(node, current.Leaf) {
+	if !IsGenerated(node, current.Leaf) || !(IsDueForRenewal(node, current.Leaf) || n.IsHiddenFromOpenSSL(current.Leaf)) {
 		return nil
 	}
 	return n.recertify(node, current, append(n.trustedCertificatesExcept(node.Name), encodeCertificate(current.Leaf.Raw)...))
+}
+
+// IsHiddenFromOpenSSL reports whether the TrustFile has another certificate with the same subject before this one.
+// Node.js and Python then reject it.
+func (n *Network) IsHiddenFromOpenSSL(c *x509.Certificate) bool {
+	text, _ := os.ReadFile(filepath.Join(n.Dir, TrustFile)) // A certificate from a public authority needs no such file.
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if first, err := x509.ParseCertificate(block.Bytes); err == nil && bytes.Equal(first.RawSubject, c.RawSubject) {
+			return !first.Equal(c)
+		}
+	}
+	return false
 }
 
 // recertify gives a gateway a new certificate with the current one's key. The TrustFile gets it after those in trusted.

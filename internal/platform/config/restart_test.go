@@ -12,6 +12,9 @@ import (
 
 	"github.com/BurntSushi/toml"
 
+	"crypto/rand"
+	"crypto/x509"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
@@ -84,6 +87,24 @@ func TestAGeneratedCertificateForHTTPSIsRenewedOnceItIsDue(t *testing.T) {
 			if !bytes.Contains(trusted, encodeCertificate(first.Raw)) || !bytes.Contains(trusted, encodeCertificate(now.Raw)) {
 				t.Fatal("clients would not trust the gateway both before and after its restart")
 			}
+			if n.IsHiddenFromOpenSSL(first) || n.IsHiddenFromOpenSSL(now) {
+				t.Fatal("OpenSSL would try only one of the two")
+			}
 		}
 	})
+}
+
+func TestARenewalMendsACertificateThatAnOlderOneHidesFromOpenSSL(t *testing.T) {
+	n := createWithHTTPS(t)
+	gateway, path := n.Nodes[0], filepath.Join(n.Dir, TrustFile)
+	served := must(n.PublicTLS(gateway)).Certificates[0]
+	older := *served.Leaf
+	older.NotAfter = time.Now()
+	hiding := encodeCertificate(must(x509.CreateCertificate(rand.Reader, &older, &older, older.PublicKey, served.PrivateKey)))
+	if err := os.WriteFile(path, append(hiding, must(os.ReadFile(path))...), 0o600); err != nil || !n.IsHiddenFromOpenSSL(served.Leaf) {
+		t.Fatalf("the certificate is not hidden at first: %v", err)
+	}
+	if err := RenewCertificates(n.Dir); err != nil || n.IsHiddenFromOpenSSL(served.Leaf) {
+		t.Errorf("the certificate is still hidden: %v", err)
+	}
 }
