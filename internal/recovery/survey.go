@@ -197,7 +197,7 @@ func (s *Survey) search(dir string, depth int) error {
 	}
 	for _, entry := range entries {
 		path := filepath.Join(dir, entry.Name())
-		isDir := entry.IsDir() && entry.Name() != "lost+found"
+		isDir := entry.IsDir()
 		if entry.Type()&fs.ModeSymlink != 0 {
 			_, err := s.FS.ReadDir(path)
 			isDir = err == nil && depth < linkDepth

@@ -98,13 +98,12 @@ func writeFiles(dir string, wantedGenesis []byte) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	files, err := os.ReadDir(dir)
+	files, err := disk.OS.ReadDir(dir)
 	if err != nil {
 		return err
 	}
-	isEmpty := !slices.ContainsFunc(files, func(f os.DirEntry) bool { return f.Name() != "lost+found" })
 	found, err := os.ReadFile(filepath.Join(dir, genesisFile))
-	if isOwn := err == nil && disk.IsRemnant(found, wantedGenesis); !isOwn && !isEmpty {
+	if isOwn := err == nil && disk.IsRemnant(found, wantedGenesis); !isOwn && len(files) > 0 {
 		return fmt.Errorf("%s is not the directory of this chain's geth; choose that one, or an empty one", dir)
 	}
 	if !bytes.Equal(found, wantedGenesis) { // It says whose the directory is, so it is durable before any other file.

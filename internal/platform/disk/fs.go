@@ -11,7 +11,8 @@ import (
 type FS interface {
 	// OpenFile opens a file. It supports the flags os.O_RDONLY, os.O_WRONLY, os.O_RDWR and os.O_CREATE.
 	OpenFile(path string, flags int) (File, error)
-	// ReadDir returns the entries of a directory, in the order of their names.
+	// ReadDir returns the entries of a directory, in the order of their names. It leaves out the lost+found of a
+	// volume, so a newly formatted one is empty.
 	ReadDir(dir string) ([]fs.DirEntry, error)
 	// Mkdir makes a directory in one that exists.
 	Mkdir(dir string) error

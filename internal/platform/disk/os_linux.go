@@ -3,6 +3,7 @@ package disk
 import (
 	"io/fs"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +33,10 @@ func (osFS) OpenFile(path string, flags int) (File, error) {
 	return osFile{f}, nil
 }
 
-func (osFS) ReadDir(dir string) ([]fs.DirEntry, error) { return os.ReadDir(dir) }
+func (osFS) ReadDir(dir string) ([]fs.DirEntry, error) {
+	entries, err := os.ReadDir(dir)
+	return slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return e.Name() == "lost+found" }), err
+}
 
 func (osFS) Mkdir(dir string) error {
 	return onDevice(func() error { return os.Mkdir(dir, 0o755) })

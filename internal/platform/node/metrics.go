@@ -6,7 +6,6 @@ import (
 	"math"
 	"net/http"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -151,9 +150,9 @@ func (n *Node) takeReadings() {
 
 // freeBytes returns the space left on the data directory's file system, or NaN if that is unknown.
 func (n *Node) freeBytes() float64 {
-	var stat syscall.Statfs_t
-	if syscall.Statfs(n.DataDir, &stat) != nil {
+	free, _, err := disk.Space(n.DataDir)
+	if err != nil {
 		return math.NaN()
 	}
-	return float64(stat.Bavail) * float64(stat.Bsize)
+	return float64(free)
 }
