@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
+	"strconv"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -31,11 +33,11 @@ func Read(path string) ([]byte, error) {
 	return io.ReadAll(NewReader(file))
 }
 
-// DecodeJSON decodes one JSON value into v. It refuses an unknown or repeated field, a mistyped address, and any text
-// after the value. The error names the line and the field.
+// DecodeJSON decodes one JSON value into v. It refuses an unknown or repeated field, a mistyped address, a null in
+// place of a value, and any text after the value. The error names the line and the field.
 func DecodeJSON(text []byte, v any) error {
 	err := json.Unmarshal(text, v, json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true),
-		json.WithUnmarshalers(json.UnmarshalFunc(decodeAddress)))
+		json.WithUnmarshalers(json.JoinUnmarshalers(json.UnmarshalFromFunc(refuseNull), json.UnmarshalFunc(decodeAddress))))
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		return locate(text, syntax.ByteOffset, syntax.JSONPointer, syntax.Err)
 	}
@@ -47,6 +49,8 @@ func DecodeJSON(text []byte, v any) error {
 	switch {
 	case cause == nil:
 		cause = fmt.Errorf("a JSON %s cannot be read as %s", semantic.JSONKind, semantic.GoType)
+	case errors.Is(cause, strconv.ErrSyntax) && semantic.JSONKind == '0':
+		cause = fmt.Errorf("write %s as a whole number, with no point or exponent, that fits %s", semantic.JSONValue, semantic.GoType)
 	case errors.Is(cause, json.ErrUnknownName):
 		field, cause = field.Parent(), fmt.Errorf("unknown field %q", field.LastToken())
 	}
@@ -59,6 +63,18 @@ func locate(text []byte, offset int64, field jsontext.Pointer, cause error) erro
 		return fmt.Errorf("line %d: %w", line, cause)
 	}
 	return fmt.Errorf("line %d, in %s: %w", line, field[1:], cause)
+}
+
+// refuseNull fails for a null that would be read as zero, and leaves all other values to the decoder.
+func refuseNull(in *jsontext.Decoder, target any) error {
+	switch reflect.TypeOf(target).Elem().Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface:
+	default:
+		if in.PeekKind() == 'n' {
+			return errors.New("null is no value; give one, or leave the field out")
+		}
+	}
+	return errors.ErrUnsupported
 }
 
 func decodeAddress(quoted []byte, address *common.Address) error {
