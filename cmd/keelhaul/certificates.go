@@ -2,12 +2,10 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
@@ -20,8 +18,8 @@ func (f configFlags) monitorForCertificates(ctx context.Context) (*monitor.Monit
 		return nil, err
 	}
 	m := monitor.New(network, 2*time.Second)
-	if !network.HasAuthority() && m.Poll(ctx).Release < genesis.Release2 {
-		return nil, errors.New("certificates can be changed only while the network runs, after keelhaul admin finish-upgrade")
+	if !network.HasAuthority() {
+		return m, m.Poll(ctx).CheckIsUpgraded()
 	}
 	return m, nil
 }

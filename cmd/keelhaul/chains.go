@@ -114,8 +114,10 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 		return err
 	}
 	needsSurety := transit.NeedsSurety(s.Genesis, terms.Chain().FeeRecipient)
-	if needsSurety && monitor.New(s.Network, 2*time.Second).Poll(ctx).Release < genesis.Release3 {
-		return errors.New("a chain with a fee recipient of its own needs a surety; run keelhaul admin finish-upgrade first")
+	if needsSurety {
+		if err := monitor.New(s.Network, 2*time.Second).Poll(ctx).CheckIsUpgraded(); err != nil {
+			return err
+		}
 	}
 	added, hasNode := s.Node(c.Name)
 	lacksOnlyStart := hasNode && parent.Dir != "" && !devnet.HasStarted(parent.Dir, c.Name) && isRegistered(s.Current(), terms)

@@ -55,7 +55,7 @@ func (c *depositCmd) Run(ctx context.Context) error {
 	} else if c.Surety != "" {
 		tx.Kind, tx.Chain = record.DepositSurety, &record.ChainTerms{Name: c.Surety}
 	}
-	deposits, etherMoves, err := s.fundedDeposits(ctx)
+	deposits, err := s.fundedDeposits(ctx)
 	if err != nil {
 		return c.unlessRepeated(err)
 	}
@@ -68,7 +68,7 @@ func (c *depositCmd) Run(ctx context.Context) error {
 			return s.showAfterTx(ctx)
 		}
 	}
-	isFunded := isRepeat || c.From != "" || c.Key != nil || (etherMoves && !s.Genesis.Testing)
+	isFunded := isRepeat || c.From != "" || c.Key != nil || !s.Genesis.Testing
 	if !isFunded {
 		return c.send(ctx, tx)
 	}
@@ -236,14 +236,14 @@ type fundedDeposit struct {
 	chain         string
 }
 
-// fundedDeposits returns the deposits that are paid or can still be, by operator nonce. etherMoves is false before release 3.
-func (s *settlementClient) fundedDeposits(ctx context.Context) (all map[uint64]*fundedDeposit, etherMoves bool, err error) {
+// fundedDeposits returns the deposits that are paid or can still be, by operator nonce.
+func (s *settlementClient) fundedDeposits(ctx context.Context) (all map[uint64]*fundedDeposit, err error) {
 	var chains []struct {
 		Name     string
 		Deposits []*fundedDeposit
 	}
 	if err := s.call(ctx, &chains, "keelhaul_getTransit"); err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	all = map[uint64]*fundedDeposit{}
 	for _, chain := range chains {
@@ -251,7 +251,7 @@ func (s *settlementClient) fundedDeposits(ctx context.Context) (all map[uint64]*
 			all[uint64(d.OperatorNonce)], d.chain = d, chain.Name
 		}
 	}
-	return all, len(chains) > 0, nil
+	return all, nil
 }
 
 // payDeposit sends the transfer of an announced deposit, and waits until that is final.
@@ -263,9 +263,9 @@ func (s *settlementClient) payDeposit(ctx context.Context, gateways []string, no
 	defer cancel()
 	isNonceUsed := false // by a block that was final before the record was last read
 	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, pollInterval) {
-		deposits, isKnown, failure := s.fundedDeposits(ctx)
+		deposits, failure := s.fundedDeposits(ctx)
 		switch d := deposits[nonce]; {
-		case !isKnown:
+		case failure != nil:
 		case d == nil:
 			return errors.New("the deposit is void, and has moved nothing: its chain has left, or another deposit took its place")
 		case d.Paid:

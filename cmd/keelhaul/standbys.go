@@ -2,12 +2,10 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
@@ -41,9 +39,8 @@ func (c *addStandbyCmd) Run(ctx context.Context, parent *adminCmd) error {
 		return fmt.Errorf("%s has the standby %s, and can have only one", c.Chain, names[1])
 	}
 	nodes := monitor.New(network, 2*time.Second)
-	if nodes.Poll(ctx).Release < genesis.Release2 {
-		return errors.New("a standby needs a running network in release 2; see keelhaul status, and after an upgrade " +
-			"run keelhaul admin finish-upgrade")
+	if err := nodes.Poll(ctx).CheckIsUpgraded(); err != nil {
+		return err
 	}
 	wanted.Name = network.NextStandbyName(c.Chain)
 	var added config.Node

@@ -55,7 +55,7 @@ type nodeStatus struct {
 	Moved           bool
 	BadCertificates bool
 	BadSettings     bool
-	// Certificate is nil for an oracle that has none, and for a node of release 1.
+	// Certificate is nil for an oracle that has none.
 	Certificate *config.CertificateStatus
 	// HTTPSExpires is set if a gateway's certificate for its clients expires soon.
 	HTTPSExpires time.Time
@@ -65,7 +65,7 @@ type nodeStatus struct {
 	// Unlinked names the peers that the node dials in vain.
 	Unlinked []string
 
-	// Copies comes from a settlement member, and is nil before release 5.
+	// Copies comes from a settlement member.
 	Copies []api.Copy
 
 	// GatewayNames comes from a sequencer.

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -39,4 +40,13 @@ func (m *Monitor) AwaitLatestRules(ctx context.Context) error {
 	}
 	rpcclient.Sleep(ctx, settleTime)
 	return ctx.Err()
+}
+
+// CheckIsUpgraded returns an error unless the network is known to follow rules under which this release serves.
+func (o *Overview) CheckIsUpgraded() error {
+	if o.Release < genesis.Release5 {
+		return errors.New("this needs a running network under the rules of release 5 or later; see keelhaul status, " +
+			"and after an upgrade run keelhaul admin finish-upgrade")
+	}
+	return nil
 }

@@ -113,7 +113,7 @@ func (t *Transport) offerText(transfer string, text func(asker config.Node) stri
 	})
 }
 
-// fetchText returns "" after any failure. A node of release 4 offers no text.
+// fetchText returns "" after any failure.
 func (t *Transport) fetchText(from config.Node, transfer string) string {
 	var text []byte
 	err := t.fetch(t.ctx, from, transfer, nil, func(r *bufio.Reader) (err error) {
