@@ -85,4 +85,7 @@ const (
 	// The call reads history that the node no longer holds. A request for a removed chain was not admitted now, but
 	// may have been before.
 	ErrPruned Reason = "pruned"
+	// The call reads a block that the node has not pruned, and that neither it nor any member has intact. That changes
+	// only if a disk is put back.
+	ErrLost Reason = "lost"
 )

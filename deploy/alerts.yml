@@ -120,11 +120,11 @@ groups:
           runbook: docs/operating.md#chainpaused
 
       - alert: KeelhaulFinalityBehind
-        expr: keelhaul_chain_sealed_block - keelhaul_chain_final_block > 3
+        expr: keelhaul_chain_finality_wait_blocks > 6
         for: 10s
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} has {{ $value }} sealed blocks that are not final."
+          summary: "A block of {{ $labels.node }} has waited {{ $value }} settlement blocks to become final."
           runbook: docs/operating.md#finalitybehind
 
       - alert: KeelhaulOracleBehind

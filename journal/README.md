@@ -106,6 +106,7 @@ A few terms recur:
 
 - [evm.md](evm.md): An unmodified geth executes an EVM chain's blocks, and the book learns only their credits.
 - [filters-as-values.md](filters-as-values.md): Any node reads a filter, and only the one that answers the client moves it on.
+- [chain-parts.md](chain-parts.md): A chain is a state machine, a store, an RPC and a salvage, each a package.
 - [sequencer-parts.md](sequencer-parts.md): The sequencer is made of parts that own their fields, and has named states.
 - [wire-format.md](wire-format.md): Messages are protobuf with fixed numbers, and a handshake agrees on a version.
 - [releases.md](releases.md): New rules start by one transaction of the operator.

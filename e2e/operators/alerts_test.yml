@@ -80,3 +80,19 @@ tests:
               runbook: docs/operating.md#chainrefusing
       - {eval_time: 35m, alertname: KeelhaulChainPaused}
       - {eval_time: 35m, alertname: KeelhaulLargeLoss}
+
+  - name: finality is judged by time, so a chain with a short slot may have many blocks on their way
+    interval: 1m
+    input_series:
+      - {series: 'keelhaul_chain_sealed_block{node="quick"}', values: 6+25x8}
+      - {series: 'keelhaul_chain_final_block{node="quick"}', values: 0+25x8}
+      - {series: 'keelhaul_chain_finality_wait_blocks{node="quick"}', values: 1 1 1 1 1 7 12 17 22}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: KeelhaulFinalityBehind}
+      - eval_time: 8m
+        alertname: KeelhaulFinalityBehind
+        exp_alerts:
+          - exp_labels: {severity: warning, node: quick}
+            exp_annotations:
+              summary: A block of quick has waited 22 settlement blocks to become final.
+              runbook: docs/operating.md#finalitybehind

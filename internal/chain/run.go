@@ -146,6 +146,10 @@ func (p *process) registerMetrics(n *node.Node) {
 		func() float64 { return float64(p.published.Load().Sealed) })
 	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_chain_final_block", Help: "The last final block."},
 		func() float64 { return float64(p.published.Load().Final) })
+	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keelhaul_chain_finality_wait_blocks",
+		Help: "How long the oldest sealed block that is not final has waited, in the time of settlement blocks.",
+	}, func() float64 { return float64(p.published.Load().FinalityWait(time.Now())) })
 	if n.IsStandby() { // The alert on accounts adds up all nodes.
 		return
 	}

@@ -214,7 +214,7 @@ func (b *backup) copyBlocks(ctx context.Context, chain int, final blockstore.ID)
 		err = repairer.Repair(ctx, 1, final)
 	}
 	if first := blocks.CompleteFrom(final.Number); err == nil && first > 1 {
-		err = repairer.CopyIndex(ctx, copies.Dir(b.dir, name), b.network.Tuning.RetainMiB<<20, first)
+		err = repairer.CopyIndex(ctx, copies.Dir(b.dir, name), first)
 	}
 	return errors.Join(err, blocks.Close())
 }

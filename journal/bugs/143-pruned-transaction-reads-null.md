@@ -1,9 +1,7 @@
 # 143. The receipt of a final transaction turns from `pruned` to null
 
-- **State:** partly fixed
+- **State:** limit
 - **Found by:** an independent tester
-- **Kind:** wrong answer
-- **Known issue:** A transaction that is older than the index of pruned blocks reads as null (G40).
 - **How it showed:** Past the limits of retention, or after the chain lost its disk, `eth_getTransactionReceipt` gave null.
 - **Cause:** A chain forgets the hashes of pruned blocks, and answered null for any hash that it did not know.
 - **Fix:** A chain and the members keep [the index](../pruned-index.md) of pruned blocks, which knows its gaps, and each
@@ -17,11 +15,11 @@
   the record knows better.
 - **Cost:** An eighth of `retain_mib` on a chain's disk and in each copy, and 8 bytes for each account. On such a chain,
   a new transaction whose nonce is both two behind and older than 128 blocks gets `pruned` too.
-- **Why it is no limit:** The argument shows only that a fix needs a disk that grows, which is a cost.
 - **Test:** `TestAPrunedTransactionIsNeverDenied`, `TestAChainDeniesNothingOnceEveryIndexIsLost`,
   `TestASendersLatestPaymentOutlivesItsBlockAndTheChainsDisk` and
   `TestAResendOfAPrunedTransactionIsNotToldThatItsNonceIsTooLow`. For an older resend,
   `TestNobodyIsToldThatAnotherTransactionHasANonceFromBeyondTheIndex`.
-  `TestATransactionBeyondTheHorizonIsNotDenied` is expected to fail.
-- **Still open:** A look-up by hash reaches back 10,000 of a chain's transactions for each MiB of `retain_mib`, but at most
-  about 60 times as long as its blocks are retained. An older transaction reads as null.
+  `TestALargerIndexReachesFurtherBackAndEachSaysHowFar`.
+- **Why it is a limit:** Every disk has a bound, and by the count above no bounded index tells all old hashes from new ones. The operator sets
+  that bound with `index_mib`, and can make it last for years. An index knows how far back it reaches, and look-ups that
+  need more say so. Only Ethereum's own methods have no room for that, and answer null.

@@ -164,7 +164,7 @@ The command removes the last three from a bug that is no longer open.
 | 140 | [An oracle or member that once cannot open `fold.checkpoint` erases its record](140-unreadable-file-erases-record.md) | fixed |
 | 141 | [A chain that once cannot open `accounts.v1` erases all its transactions](141-unreadable-file-erases-chain.md) | fixed |
 | 142 | [If one settlement member's clock is a week ahead for a moment, every node erases the record's history](142-one-members-clock-erases-record.md) | fixed |
-| 143 | [The receipt of a final transaction turns from `pruned` to null](143-pruned-transaction-reads-null.md) | partly fixed |
+| 143 | [The receipt of a final transaction turns from `pruned` to null](143-pruned-transaction-reads-null.md) | limit |
 | 144 | [`keelhaul archive` says "up to date" if the directory holds an earlier network's archive](144-archive-of-old-network-says-up-to-date.md) | fixed |
 | 145 | [Restored sequencers give a position twice if its chain is silent for a moment](145-restored-sequencers-give-position-twice.md) | fixed |
 | 146 | [A third override within about an hour signs a lost sequence number again](146-later-override-repeats-numbers.md) | fixed |
@@ -527,7 +527,7 @@ The command removes the last three from a bug that is no longer open.
 | 522 | [Members that go back with their anchors fork the record, although other nodes know better](522-members-go-back-with-their-anchors.md) | fixed |
 | 540 | [A member of a new Raft group that loses its checkpoint replays its log from the genesis](540-new-group-replays-from-the-genesis.md) | fixed |
 | 541 | [A member on a new machine, whose file lists no other member, founds a second record](541-lone-member-founds-a-second-record.md) | fixed |
-| 600 | [A member whose record is cut short while it runs can call a verdict `pruned`](600-damaged-member-calls-a-verdict-pruned.md) | partly fixed |
+| 600 | [A member whose record is cut short while it runs can call a verdict `pruned`](600-damaged-member-calls-a-verdict-pruned.md) | fixed |
 | 630 | [`pending` counts a leg that its sender has seen to miss](630-pending-counts-a-missed-leg.md) | fixed |
 | 631 | [A transaction that waits in the book reads as null, and then lands](631-waiting-transaction-reads-as-null.md) | fixed |
 | 632 | [A request that waits in the book holds up its client's unrelated requests](632-waiting-request-holds-up-its-client.md) | fixed |
@@ -1002,5 +1002,12 @@ The command removes the last three from a bug that is no longer open.
 | 2182 | [Small errors in the operator's manual and tools](2182-small-errors-in-the-operators-manual-and-tools.md) | fixed |
 | 2280 | [A quiet subscription was cut behind a proxy](2280-a-quiet-subscription-dies-behind-a-proxy.md) | fixed |
 | 2281 | [An estimate without a block ignored its sender's promised call](2281-the-default-estimate-was-not-pending.md) | fixed |
+| 2360 | [After a renewal, Node.js and Python rejected the gateway](2360-renewed-certificate-fails-in-openssl.md) | fixed |
+| 2361 | [The alert on finality fired for a healthy chain with a short slot](2361-finality-alert-on-a-quick-chain.md) | fixed |
+| 2362 | [`eth_syncing` was false while reads were refused](2362-not-syncing-while-geth-is-behind.md) | fixed |
+| 2363 | [The access list of a failing call was `too_large`](2363-access-list-of-a-failing-call.md) | fixed |
+| 2364 | [Free space was counted in the wrong unit](2364-free-space-in-the-wrong-unit.md) | fixed |
+| 2365 | [A null in a genesis or a workload was read as zero](2365-null-read-as-zero.md) | fixed |
+| 2366 | [`backup` refused a newly formatted volume](2366-backup-refuses-a-new-volume.md) | fixed |
 
 <!-- end of generated -->

@@ -83,3 +83,6 @@ export type NodeReason =
   // The call reads history that the node no longer holds. A request for a removed chain was not admitted now, but
   // may have been before.
   | 'pruned'
+  // The call reads a block that the node has not pruned, and that neither it nor any member has intact. That changes
+  // only if a disk is put back.
+  | 'lost'

@@ -4,6 +4,7 @@ package history
 import (
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -48,6 +49,8 @@ type History struct {
 	// repairedAt is the value of the Store's Losses up to which all have been repaired, as far as the keepers could. It
 	// is nil until the first repair has ended.
 	repairedAt atomic.Pointer[uint64]
+	// lost is nil, or has the blocks that every keeper has denied.
+	lost atomic.Pointer[[]prunedindex.Span]
 }
 
 // openLegs holds the keys of the transactions in the first parts of an unsealed block.
@@ -248,14 +251,26 @@ func (h *History) Block(number promise.BlockNumber) (*Block, error) {
 		return nil, err
 	}
 	if (number > h.Blocks.Oldest() || number >= h.Kept.Block()) && number >= h.Blocks.Floor() {
-		return nil, ErrLost(number)
+		return nil, h.errMissing(number)
 	}
 	return nil, h.explain(number, blockstore.ErrPruned)
 }
 
-// ErrLost is the refusal for a block that this node did not prune, and could not repair.
+// NoteLost replaces the blocks that every keeper has denied.
+func (h *History) NoteLost(spans []prunedindex.Span) { h.lost.Store(&spans) }
+
+// errMissing is the refusal for a block that this node did not prune, and that no repair has brought.
+func (h *History) errMissing(number promise.BlockNumber) error {
+	has := func(s prunedindex.Span) bool { return s.First <= number && number < s.End }
+	if lost := h.lost.Load(); lost != nil && slices.ContainsFunc(*lost, has) {
+		return refusal.Lost.Because("block %d", number)
+	}
+	return refusal.Unavailable.Because("this node lacks block %d, and could not repair it; a member may still have it", number)
+}
+
+// ErrLost is the refusal for a block that is stored without its transactions.
 func ErrLost(number promise.BlockNumber) error {
-	return refusal.Unavailable.Because("this node lacks the transactions of block %d, and could not repair them", number)
+	return refusal.Lost.Because("the transactions of block %d", number)
 }
 
 // Find looks up a block hash or a transaction hash. The result may be a false match, so the caller must confirm it.

@@ -35,3 +35,12 @@ func (c *Chain) Progress() Progress {
 		c.Ready(), s.genesis, s.chain,
 	}
 }
+
+// FinalityWait returns how long ago the oldest sealed block that is not final was due, in the time of settlement blocks.
+// Unlike a count of the chain's own blocks, that means the same for every slot.
+func (p *Progress) FinalityWait(now time.Time) int64 {
+	if p.Sealed <= p.Final {
+		return 0
+	}
+	return max(0, now.UnixMilli()-p.Genesis.SealMs(p.Index, p.Final+1)) / p.Genesis.SettlementBlockMs
+}

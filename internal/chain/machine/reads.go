@@ -2,6 +2,7 @@ package machine
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -21,10 +22,11 @@ func (c *Chain) ReadableState() *State {
 	return c.state
 }
 
-// Syncing reports whether the chain is catching up, with its last sealed block and the last that it knows to exist.
-func (c *Chain) Syncing() (current, highest promise.BlockNumber, isSyncing bool) {
+// Syncing reports whether the chain is catching up or may be behind its twin, with its last sealed block and the
+// last that it knows to exist.
+func (c *Chain) Syncing(now time.Time) (current, highest promise.BlockNumber, isSyncing bool) {
 	head := c.state.Head().Header.Number
-	return head, max(head, c.finality.accepted), !c.Ready() || !c.answersReads()
+	return head, max(head, c.finality.accepted), !c.Ready() || !c.answersReads() || c.mayTrailUnawares(now)
 }
 
 // Tip returns what wallets should add to the base fee. Any goroutine may call it.

@@ -106,6 +106,9 @@ func (r *gethReadsRig) call(result any, method string, param any) error {
 	if err != nil {
 		return err
 	}
+	if text, isText := answer.(jsonrpc.Encoded); isText {
+		answer = json.RawMessage(text)
+	}
 	encoded, _ = json.Marshal(answer)
 	return json.Unmarshal(encoded, result)
 }
@@ -196,4 +199,28 @@ func TestAnEVMChainEstimatesNothingThatItWouldRefuse(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnAccessListTellsHowItsCallFails(t *testing.T) {
+	r := newGethReadsRig(t)
+	for code, failure := range map[string]string{"0xfe": "invalid opcode: INVALID", "0x5b5f56": "out of gas", "0x5f5ffd": "execution reverted"} {
+		var list struct{ Error string }
+		Want(t, "error", r.call(&list, "eth_createAccessList", jsonObject{"from": Alice.Address, "data": code}), nil)
+		Want(t, "the failure of "+code, list.Error, failure)
+	}
+}
+
+func TestAnEVMChainIsSyncingUntilItsGethHasEveryShownBlock(t *testing.T) {
+	r := newGethReadsRig(t)
+	r.sealCreations()
+	r.sealCreations()
+	syncing := func() string {
+		answer, err := r.methods["eth_syncing"](t.Context(), nil)
+		return fmt.Sprint(answer, err)
+	}
+	Want(t, "with every block", syncing(), "false <nil>")
+	Want(t, "error", r.geth.SetHead(t.Context(), r.HashAt(0)), nil)
+	Want(t, "with no block", syncing(), "map[currentBlock:0x0 highestBlock:0x2 startingBlock:0x0] <nil>")
+	r.geth.Kill()
+	Want(t, "without geth, it is unavailable", strings.Contains(syncing(), refusal.Unavailable.String()), true)
 }

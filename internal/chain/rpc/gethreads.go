@@ -59,9 +59,14 @@ func (a *api) methodsWithGeth(client geth.Client) jsonrpc.Methods {
 		return gas, err
 	})
 	methods["eth_createAccessList"] = r.ofSendable("eth_createAccessList", func(result []byte) (hexutil.Uint64, error) {
-		var list struct{ GasUsed hexutil.Uint64 }
-		err := json.Unmarshal(result, &list)
-		return list.GasUsed, err
+		var list struct {
+			GasUsed hexutil.Uint64
+			Error   string
+		}
+		if err := json.Unmarshal(result, &list); err != nil || list.Error != "" {
+			return 0, err // A call that fails may use up any gas, so that says nothing of the limit that it needs.
+		}
+		return list.GasUsed, nil
 	})
 	methods["eth_getProof"] = r.ofState(r.execute, "eth_getProof", 2)
 	for pattern := range a.blockMethods() {
@@ -96,6 +101,18 @@ func (r *gethReads) read(ctx context.Context, shown promise.BlockNumber, method 
 		_ = json.Unmarshal(answered.Data, &passed.Data.Revert) // A revert need not have data.
 	}
 	return nil, passed
+}
+
+// head returns the last block that geth has executed.
+func (r *gethReads) head(ctx context.Context) (promise.BlockNumber, error) {
+	ctx, cancel := context.WithTimeout(ctx, geth.ReadTimeout)
+	defer cancel()
+	var head geth.BlockID
+	var err error
+	if fairqueue.Wait(ctx, func() { head, err = r.client.BlockAt(ctx, "latest") }); err != nil {
+		return 0, r.errGethAway()
+	}
+	return promise.BlockNumber(head.Number), nil
 }
 
 func (r *gethReads) errGethAway() error {

@@ -65,3 +65,24 @@ func TestAReadOfTheLatestBlockOutlastsAnElectionAtSettlement(t *testing.T) {
 		Want(t, "the latest block", heads.latest, 1)
 	})
 }
+
+func TestAChainIsSyncingWhileItRefusesReadsForBeingBehind(t *testing.T) {
+	for name, fallBehind := range map[string]func(*rpcRig){
+		"it repairs its history": func(s *rpcRig) { s.api.history.NoteRepaired(1) },
+		"it has a twin, and no word from settlement": func(s *rpcRig) {
+			own := s.State.Rules().Name
+			s.FindTwin(&config.Topology{Nodes: []config.Node{{Name: own + ".standby", Role: config.ChainRole}}}, own)
+		},
+	} {
+		s := serve(t, machinetest.NewReadyRig(t))
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(s.Now.Add(time.Minute)))
+			before, _ := s.api.syncing(t.Context(), nil)
+			fallBehind(s)
+			after, err := s.api.syncing(t.Context(), nil)
+			if before != false || after == false || err != nil {
+				t.Errorf("if %s, the answer changes from %v to %v, %v", name, before, after, err)
+			}
+		})
+	}
+}

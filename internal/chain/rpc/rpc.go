@@ -140,24 +140,33 @@ func (a *api) errCatchingUp() error {
 	return refusal.Unavailable.Because("%s is catching up with settlement and the sequencers", a.rules.Name)
 }
 
+// syncing answers eth_syncing. Load balancers judge a node by it, so it is false only if the node has caught up in all that
+// reads need: the blocks, the history and the engine.
 func (a *api) syncing(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(); err != nil {
 		return nil, err
 	}
-	var progress any = false
-	err := a.onLoop(ctx, func() {
-		if current, highest, isSyncing := a.chain.Syncing(); isSyncing {
-			progress = map[string]hexutil.Uint64{
-				"startingBlock": 0,
-				"currentBlock":  hexutil.Uint64(current),
-				"highestBlock":  hexutil.Uint64(highest),
-			}
-		}
-	})
-	if err != nil {
+	var current, highest promise.BlockNumber
+	var isSyncing bool
+	if err := a.onLoop(ctx, func() { current, highest, isSyncing = a.chain.Syncing(time.Now()) }); err != nil {
 		return nil, err
 	}
-	return progress, nil
+	if a.geth != nil {
+		shown := a.published().Shown
+		executed, err := a.geth.head(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if executed < shown {
+			current, isSyncing = executed, true
+		}
+	}
+	if !isSyncing && a.history.IsRepaired() {
+		return false, nil
+	}
+	return map[string]hexutil.Uint64{
+		"startingBlock": 0, "currentBlock": hexutil.Uint64(current), "highestBlock": hexutil.Uint64(highest),
+	}, nil
 }
 
 func (a *api) blockNumber(ctx context.Context, p jsonrpc.Params) (any, error) {

@@ -374,7 +374,7 @@ func (r *Remains) Write(fsys disk.FS, dir string, retainBytes int64) error {
 		return err
 	}
 	blocks := blockstore.New(r.Genesis, filepath.Join(dir, copies.BlocksDir), salvageOptions(fsys, retainBytes))
-	if err := errors.Join(r.walk(1, blocks.Add), r.writeIndex(fsys, dir, retainBytes, blocks), blocks.Sync(), blocks.Close()); err != nil {
+	if err := errors.Join(r.walk(1, blocks.Add), r.writeIndex(fsys, dir, blocks), blocks.Sync(), blocks.Close()); err != nil {
 		return err
 	}
 	return disk.WriteFileOn(fsys, filepath.Join(dir, copies.CheckpointFile), r.state.FromHead().Checkpoint(0).Write)
@@ -414,7 +414,7 @@ func (r *Remains) WriteUnsettled(fsys disk.FS, dir string, retainBytes int64) (e
 }
 
 // writeIndex adds to a directory what the disks know of the blocks that they have pruned. It has the given blocks.
-func (r *Remains) writeIndex(fsys disk.FS, dir string, retainBytes int64, blocks *blockstore.Store) error {
+func (r *Remains) writeIndex(fsys disk.FS, dir string, blocks *blockstore.Store) error {
 	complete := blocks.CompleteFrom(r.Head().Number)
 	var disks []prunedindex.StoppedDisk
 	var firstKept promise.BlockNumber
@@ -422,7 +422,7 @@ func (r *Remains) writeIndex(fsys disk.FS, dir string, retainBytes int64, blocks
 		disks = append(disks, prunedindex.StoppedDisk{FS: d.fsys, Dir: d.dir, Last: d.limit})
 		firstKept = max(firstKept, blockstore.ReadFirstKept(d.fsys, d.dir))
 	}
-	index, err := prunedindex.Open(fsys, dir, retainBytes)
+	index, err := prunedindex.Open(fsys, dir, prunedindex.Unbounded)
 	if err != nil {
 		return err
 	}

@@ -132,7 +132,7 @@ func (r *copiesRig) startKeepers(names ...string) {
 		}
 		r.offer(name, map[string]func([]byte, io.Writer) error{
 			protocol.OldBlocks: k.ServeOldBlocks, protocol.ChainCheckpoint: k.ServeCheckpoint,
-			protocol.PrunedBefore: k.ServeFloor, protocol.PrunedTables: k.ServeIndex,
+			protocol.PrunedBefore: k.ServeFloor, protocol.PrunedTables: k.ServeIndex, protocol.CopiedBefore: k.ServeLastBefore,
 		})
 	}
 	time.Sleep(Slot)

@@ -130,7 +130,7 @@ func CheckThatPrunedTransactionsOutlast(t *testing.T, salvage func(t *testing.T,
 		r.checkpoint()
 		r.stopChain()
 		backup := copyOf(t, r.dir)
-		Want(t, "error", errors.Join(os.RemoveAll(filepath.Join(backup, "pruned")), r.repairer.CopyIndex(t.Context(), backup, 0, 90)), nil)
+		Want(t, "error", errors.Join(os.RemoveAll(filepath.Join(backup, "pruned")), r.repairer.CopyIndex(t.Context(), backup, 90)), nil)
 		r.stopKeepers(Members...)
 		for _, dir := range []string{r.dir, r.copyDirs["l1"], backup} {
 			r.dir = t.TempDir()

@@ -260,7 +260,7 @@ func TestAChainThatRestartsWithoutItsOldestBlockDoesNotCallItPruned(t *testing.T
 				for number := promise.BlockNumber(1); number <= oldest; number++ {
 					_, err := r.disk.History.Block(number)
 					Want(t, fmt.Sprint("pruned, block ", number), errors.Is(err, refusal.Pruned), number < oldest)
-					Want(t, fmt.Sprint("unavailable, block ", number), errors.Is(err, refusal.Unavailable), number == oldest)
+					Want(t, fmt.Sprint("lost, block ", number), errors.Is(err, refusal.Lost), number == oldest)
 				}
 				r.stopChain()
 			}
@@ -282,7 +282,7 @@ func TestAChainOnAnEmptyDiskCallsOnlyThoseBlocksPrunedThatAKeeperPruned(t *testi
 		r.startChain()
 		Want(t, "error", errors.Join(r.tryRebuild(), r.disk.repairHistory(t.Context(), r.repairer), r.disk.indexAndPrune()), nil)
 		_, err := r.disk.History.Block(1)
-		Want(t, "a block that every copy lost is unavailable", errors.Is(err, refusal.Unavailable), true)
+		Want(t, "a block that every copy lost is called lost", errors.Is(err, refusal.Lost), true)
 	})
 	withCopies(t, func(t *testing.T, r *copiesRig) {
 		r.grow(80)

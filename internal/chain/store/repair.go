@@ -10,6 +10,7 @@ import (
 func (d *Store) repairHistory(ctx context.Context, repairer *copies.Repairer) error {
 	losses, final := d.Blocks.Losses(), *d.final.Load()
 	err := repairer.Repair(ctx, 0, final)
+	d.History.NoteLost(repairer.Lost())
 	if err == nil {
 		err = d.fillIndex(ctx, repairer.Peers())
 	}

@@ -121,7 +121,7 @@ func Open(n *node.Node, chain int) (*Store, *machine.State, error) {
 			return nil, nil, errors.Join(fmt.Errorf("open %s: %w", n.DataDir, err), log.Close())
 		}
 	}
-	pruned, err := prunedindex.Open(disk.OS, n.DataDir, d.RetainBytes())
+	pruned, err := prunedindex.Open(disk.OS, n.DataDir, n.Net.Tuning.IndexBytes())
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())
 	}

@@ -37,6 +37,8 @@ const (
 	PrunedBefore = "pruned-before"
 	// OldestCopied names the transfer in which a keeper tells another the first block of its copy, or 0.
 	OldestCopied = "oldest-copied"
+	// CopiedBefore names the transfer in which a keeper names the last block of its copy before some number.
+	CopiedBefore = "copied-before"
 	// ChainCheckpoint names the transfer in which a chain gives a keeper its checkpoint, or a keeper gives it back. A
 	// keeper that has none sends nothing.
 	ChainCheckpoint = "chain-checkpoint"

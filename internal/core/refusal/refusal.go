@@ -48,6 +48,7 @@ const (
 	BundleRequired
 	UnauthorizedBeneficiary
 	NoSplit
+	Lost
 	Count // the number of reasons, None included
 )
 

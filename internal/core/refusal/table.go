@@ -148,6 +148,11 @@ var reasons = [Count]struct {
 		"this node no longer holds that history; replay it from an archive",
 		"The call reads history that the node no longer holds. A request for a [removed chain](rollups.md#leave) was not admitted now, but may have been before.",
 	},
+	Lost: {
+		"lost", Forgotten,
+		"every copy of that history is damaged; ask the operator for a backup",
+		"The call reads a block that the node has not pruned, and that neither it nor any member has intact. That changes only if a disk is put back.",
+	},
 	Underpriced: {
 		"underpriced", NoCapacity,
 		"block space is in demand; sign again at minGasPrice or more, or try again in a slot",

@@ -84,6 +84,8 @@ type Tuning struct {
 	// is beyond either bound, but never what a claim needs.
 	RetainMiB int64         `toml:"retain_mib"`
 	RetainFor time.Duration `toml:"retain_for"`
+	// IndexMiB bounds each chain's index of pruned transactions, and each copy of it. 0 stands for an eighth of RetainMiB.
+	IndexMiB int64 `toml:"index_mib,omitzero"`
 	// EVMHistoryMiB bounds the blocks of an EVM chain, which are never pruned. Beyond it the chain gets no promises.
 	EVMHistoryMiB int64 `toml:"evm_history_mib"`
 	// UseLibsecp256k1 makes every node recover the senders of transactions with libsecp256k1, in place of
@@ -98,6 +100,9 @@ type Tuning struct {
 
 	Limits Limits `toml:"limits"`
 }
+
+// IndexBytes returns how much a chain's index of pruned transactions may take.
+func (t *Tuning) IndexBytes() int64 { return cmp.Or(t.IndexMiB<<20, t.RetainMiB<<20/8) }
 
 // DefaultTuning returns settings that suit nodes within a few milliseconds of each other.
 func DefaultTuning() Tuning {
@@ -192,7 +197,7 @@ func (t *Topology) Validate(g *genesis.Genesis) error {
 	}
 	for _, c := range g.Running { // Only the record knows the chains that were added later.
 		if !slices.Contains(t.ChainNames(), c.Name) && !slices.Contains(t.Revoked, c.Name) {
-			return fmt.Errorf("give each chain one node, which has the chain's name; %s has none", c.Name)
+			return fmt.Errorf("%s has a chain %q, and no node here has that name; mend the one or the other", GenesisFile, c.Name)
 		}
 	}
 	if err := cmp.Or(t.validateStandbys(), t.Tuning.validate()); err != nil {
@@ -254,6 +259,8 @@ func (t *Tuning) validate() error {
 		return errors.New("set tuning.chain_legs_per_second and chain_mib_per_second above zero")
 	case t.LogMiB < 1 || t.MaxAccounts < 1 || t.RetainMiB < 1 || t.RetainFor <= 0:
 		return errors.New("set tuning.log_mib, max_accounts, retain_mib and retain_for above zero")
+	case t.IndexMiB < 0 || t.IndexMiB > maxMiB:
+		return fmt.Errorf("set tuning.index_mib to between 1 and %d, or remove it", int64(maxMiB))
 	case t.EVMHistoryMiB < 1 || t.EVMHistoryMiB > maxMiB:
 		return fmt.Errorf("set tuning.evm_history_mib to between 1 and %d", int64(maxMiB))
 	case max(t.LogMiB, t.RetainMiB, t.ChainMiBPerSecond) > maxMiB:

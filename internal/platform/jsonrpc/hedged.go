@@ -125,7 +125,7 @@ func anotherNodeMayAnswer(err error) bool {
 	e, answered := errors.AsType[*Error](err)
 	isInternal := answered && (e.Code == CodeInternal || e.Code == CodeNoMethod)
 	isBusy := errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.RateLimited)
-	isLocalToNode := isInternal || errors.Is(err, refusal.Pruned) || isBusy
+	isLocalToNode := isInternal || errors.Is(err, refusal.Pruned) || errors.Is(err, refusal.Lost) || isBusy
 	return isLocalToNode || Inconclusive(err)
 }
 

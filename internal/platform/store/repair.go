@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -76,6 +77,26 @@ func Repair(
 		}
 	}
 	return isExhausted, ctx.Err()
+}
+
+// Denied returns, of each hole, the newest records that every peer says it lacks. It asks for one at a time, since a
+// peer sends nothing beyond the first that it lacks.
+func Denied(ctx context.Context, holes []Span, peers []Peer) (denied []Span) {
+	mayHave := func(number uint64) bool {
+		return slices.ContainsFunc(peers, func(peer Peer) bool {
+			return fetch(ctx, peer, Span{First: number, Last: number}, func([]byte) error { return ErrRejected }) != nil
+		})
+	}
+	for _, hole := range holes {
+		first := hole.Last + 1
+		for first > hole.First && !mayHave(first-1) {
+			first--
+		}
+		if first <= hole.Last {
+			denied = append(denied, Span{First: first, Last: hole.Last})
+		}
+	}
+	return denied
 }
 
 // fetch passes on the records that a peer sends for a span.

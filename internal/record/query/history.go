@@ -92,7 +92,10 @@ func (h history) find(
 	return h.index.Find(key, from, last, limit)
 }
 
-func errUnsearched(blocks store.Span) error {
+func (h history) errUnsearched(blocks store.Span) error {
+	if err := h.store.Blocks().CheckNotLost(blocks); err != nil {
+		return err
+	}
 	return refusal.Unavailable.Because("this oracle lacks settlement blocks %d to %d, or is still indexing them",
 		blocks.First, blocks.Last)
 }
@@ -269,7 +272,7 @@ func (h history) newestPromise(ctx context.Context, txHash common.Hash, requestI
 		found.Missed, found.JudgedAt = newest.verdict.Missed, quantity(newest.verdict.JudgedAt)
 	}
 	if n := len(unsearched); n > 0 && unsearched[n-1].Last > newestAt && found.Status != "honored" {
-		return nil, errUnsearched(unsearched[n-1])
+		return nil, h.errUnsearched(unsearched[n-1])
 	}
 	return found, nil
 }

@@ -134,7 +134,7 @@ func (h history) appendRows(
 	if err != nil {
 		return nil, nil, err
 	} else if len(unsearched) > 0 {
-		return nil, nil, errUnsearched(unsearched[0])
+		return nil, nil, h.errUnsearched(unsearched[0])
 	}
 	isLastPage := len(places) < statementPlaces
 	if i, isListed := slices.BinarySearch(places, inheritedPlace); !isListed && i < statementPlaces && from <= inheritedPlace &&

@@ -16,8 +16,8 @@ import (
 )
 
 // A HoleError is the error of a lookup that needs one of the blocks of a span, which are missing or damaged. It wraps
-// record.ErrDamaged and refusal.Unavailable. It is never refusal.Pruned: even after a repair has failed, another node may
-// have blocks that this one could not check.
+// record.ErrDamaged and refusal.Unavailable, or refusal.Lost while every peer denies all of those blocks. It is never
+// refusal.Pruned: even after a repair has failed, another node may have blocks that this one could not check.
 type HoleError struct {
 	store.Span
 	refusal error
@@ -28,11 +28,15 @@ func (e *HoleError) Unwrap() []error { return []error{e.refusal, record.ErrDamag
 
 // errHole returns the HoleError for the blocks from first to last. The caller holds mu.
 func (s *Store) errHole(first, last uint64) error {
+	span := store.Span{First: first, Last: last}
+	if err := s.checkNotLost(span); err != nil {
+		return &HoleError{span, err}
+	}
 	detail := fmt.Sprintf("this node lacks settlement blocks %d to %d", first, last)
 	if slices.ContainsFunc(s.lost, func(lost store.Span) bool { return lost.First <= last && first <= lost.Last }) {
 		detail += ", and could not repair them; another node or an archive may have them"
 	}
-	return &HoleError{store.Span{First: first, Last: last}, refusal.Unavailable.Because("%s", detail)}
+	return &HoleError{span, refusal.Unavailable.Because("%s", detail)}
 }
 
 // checkNoGap fails if any of the retained blocks from first to last has no index. The caller holds mu.
@@ -134,6 +138,27 @@ func (s *Store) IsLost(holes []store.Span) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return slices.Equal(s.lost, holes)
+}
+
+// NoteDenied replaces the blocks that every peer has denied.
+func (s *Store) NoteDenied(spans []store.Span) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.denied = spans
+}
+
+// CheckNotLost fails with refusal.Lost if every peer has denied all the blocks of a hole.
+func (s *Store) CheckNotLost(hole store.Span) error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.checkNotLost(hole)
+}
+
+func (s *Store) checkNotLost(hole store.Span) error {
+	if slices.ContainsFunc(s.denied, func(d store.Span) bool { return d.First <= hole.First && hole.Last <= d.Last }) {
+		return refusal.Lost.Because("this node, like every member, lacks settlement blocks %d to %d", hole.First, hole.Last)
+	}
+	return nil
 }
 
 // fill stores the block of a hole. Unlike Append, it leaves the blocks in memory alone.

@@ -46,6 +46,7 @@ type Store struct {
 	rollups     map[uint64][]rollup            // the rollup blocks of those indexes, in order, by chain ID
 	forgotten   map[common.Hash]record.Verdict // their BlockVerdicts.Forgotten, by promise hash
 	lost        []store.Span                   // the holes that no peer could fill
+	denied      []store.Span                   // the parts of those of which every peer has said that it lacks them
 	recent      []*record.Block                // the blocks that were added or revisited last, consecutive
 	// newestVerdicts are the encoded verdicts of the last block of recent, which may not be in the log yet. They
 	// are nil if that block was read from the log.
@@ -77,7 +78,7 @@ func Open(dir string, options disk.Options) (*Store, error) {
 // clear forgets every block, and makes first the next one.
 func (s *Store) clear(first uint64) {
 	s.first, s.last = first, first-1
-	s.indexes, s.recent, s.lost = nil, nil, nil
+	s.indexes, s.recent, s.lost, s.denied = nil, nil, nil, nil
 	s.rollups = map[uint64][]rollup{}
 	s.forgotten = map[common.Hash]record.Verdict{}
 }

@@ -76,6 +76,7 @@ func (s *Store) KeepRepairing(ctx context.Context, peers func() []store.Peer) er
 			if repaired > 0 {
 				continue
 			}
+			s.blocks.NoteDenied(store.Denied(ctx, holes, peers()))
 		}
 		select {
 		case <-time.After(repairInterval):

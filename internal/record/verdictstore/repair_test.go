@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -292,4 +294,38 @@ func TestDamageThatNobodyReadsIsFoundAndRepaired(t *testing.T) {
 	must(t, f.KeepRepairing(ctx, func() []store.Peer { return []store.Peer{sendOnce} }))
 	_, err := f.Blocks().Block(3)
 	must(t, err)
+}
+
+func TestABlockOfTheRecordIsCalledLostOnlyWhileEveryMemberDeniesIt(t *testing.T) {
+	t.Parallel()
+	g := rulestest.PlayedGame(t, 120)
+	silent := []store.Peer{func(context.Context, store.Span, func(*bufio.Reader) error) error { return io.ErrClosedPipe }}
+	lacking := peerOf(damagedStore(t, g, 99, 5, 6, 7, 8), intact)
+	for name, c := range map[string]struct {
+		peers []store.Peer
+		want  map[uint64]error
+	}{
+		"nobody has the hole": {lacking, map[uint64]error{5: refusal.Lost, 8: refusal.Lost}},
+		"one has its start": {
+			slices.Concat(lacking, peerOf(damagedStore(t, g, 99, 7, 8), intact)),
+			map[uint64]error{6: refusal.Unavailable, 7: refusal.Lost, 8: refusal.Lost},
+		},
+		"one is silent": {slices.Concat(lacking, silent), map[uint64]error{5: refusal.Unavailable, 8: refusal.Unavailable}},
+	} {
+		f := damagedStore(t, g, 99, 5, 6, 7, 8)
+		ctx, stop := context.WithCancel(t.Context())
+		asked := 0
+		must(t, f.KeepRepairing(ctx, func() []store.Peer {
+			if asked++; asked == 2 { // The first is for the repair.
+				time.AfterFunc(time.Second, stop)
+			}
+			return c.peers
+		}))
+		stop()
+		for number, want := range c.want {
+			if _, err := f.Blocks().Block(number); !errors.Is(err, want) {
+				t.Errorf("if %s, block %d gives %v, want %v", name, number, err, want)
+			}
+		}
+	}
 }

@@ -39,8 +39,8 @@ func (r *Repairer) PeersFloor(ctx context.Context) (highest promise.BlockNumber)
 }
 
 // CopyIndex adds what the peers know of the blocks before first to a directory that no node uses.
-func (r *Repairer) CopyIndex(ctx context.Context, dir string, retainBytes int64, first promise.BlockNumber) error {
-	index, err := prunedindex.Open(disk.OS, dir, retainBytes)
+func (r *Repairer) CopyIndex(ctx context.Context, dir string, first promise.BlockNumber) error {
+	index, err := prunedindex.Open(disk.OS, dir, prunedindex.Unbounded)
 	if err != nil {
 		return err
 	}

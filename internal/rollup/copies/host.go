@@ -54,6 +54,7 @@ var keeperTransfers = map[string]func(*Keeper, []byte, io.Writer) error{
 	protocol.PrunedTables:    (*Keeper).ServeIndex,
 	protocol.PrunedBefore:    (*Keeper).ServeFloor,
 	protocol.OldestCopied:    (*Keeper).ServeOldest,
+	protocol.CopiedBefore:    (*Keeper).ServeLastBefore,
 	protocol.ChainCheckpoint: (*Keeper).ServeCheckpoint,
 }
 

@@ -187,7 +187,7 @@ func (k *Keeper) load() error {
 	k.checkpoint.Store(uint64(head.Final.Number))
 	k.kept.Load(k.Dir)
 	if err = k.store.Load(); err == nil {
-		k.index, err = prunedindex.Open(disk.OS, k.Dir, k.Tuning.RetainMiB<<20)
+		k.index, err = prunedindex.Open(disk.OS, k.Dir, k.Tuning.IndexBytes())
 	}
 	k.isLoaded.Store(err == nil)
 	return err

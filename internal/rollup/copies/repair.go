@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/prunedindex"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -69,6 +70,7 @@ type Repairer struct {
 	first, last promise.BlockNumber
 	losses      uint64
 	retryAt     time.Time // when to ask again for the holes that it left; zero if there is nothing to ask for
+	lost        []prunedindex.Span
 }
 
 // NewRepairer returns a Repairer for the blocks of a chain with those rules.
@@ -95,7 +97,7 @@ func (r *Repairer) Repair(ctx context.Context, first promise.BlockNumber, last b
 	if losses == r.losses && first >= r.first && !isRetryDue {
 		from = max(first, r.last+1)
 	} else {
-		r.last, r.retryAt = 0, time.Time{}
+		r.last, r.retryAt, r.lost = 0, time.Time{}, nil
 	}
 	for next := last; ; {
 		hole, err := r.Fill(ctx, from, next)
@@ -108,14 +110,10 @@ func (r *Repairer) Repair(ctx context.Context, first promise.BlockNumber, last b
 		if len(r.peers)-len(hole.Failures) < Quorum(len(r.peers)) {
 			return errors.Join(hole.Failures...)
 		}
-		before := r.store.CurrentBefore(hole.Number)
-		if isStart := before == nil && first == 0 && len(hole.Failures) == 0; !isStart {
-			r.retryAt = time.Now().Add(holeRetryInterval)
-		}
-		if before == nil {
+		r.retryAt = time.Now().Add(holeRetryInterval)
+		if next = r.beyond(ctx, hole); next.Number == 0 {
 			break
 		}
-		next = before.ID()
 	}
 	r.first, r.last, r.losses = first, last.Number, losses
 	return nil

@@ -1,26 +1,25 @@
 package prunedindex
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-func TestATransactionBeyondTheHorizonIsNotDenied(t *testing.T) {
-	use(t, t.TempDir(), func(x *Index) {
-		x.maxBytes = 10 * perBlock * entryBytes
-		for first := promise.BlockNumber(1); first < 20; first += 5 {
-			must(t, x.add(tableFor(first, first+5)))
-		}
-		block, gaps, err := x.Find(hashAt(1, 0), 21)
-		must(t, err)
-		knownbug.Expect(t, 143, func() error {
-			if block == 0 && gaps == nil {
-				return errors.New("the index says that no block had it")
+// A quiet chain has many small tables, so their number reaches its bound before their size does.
+func TestALargerIndexReachesFurtherBackAndEachSaysHowFar(t *testing.T) {
+	const blocks = 2 * minTables
+	for maxBytes, reachesBlock1 := range map[int64]bool{minBytes: false, blocks * bytesPerTable: true} {
+		use(t, t.TempDir(), func(x *Index) {
+			x.maxBytes = maxBytes
+			for first := promise.BlockNumber(1); first <= blocks; first++ {
+				must(t, x.add(tableFor(first, first+1)))
 			}
-			return nil
+			block, _, err := x.Find(hashAt(1, 0), blocks+1)
+			must(t, err)
+			if knows := x.Knows(Span{First: 1, End: blocks + 1}); (block == 1) != reachesBlock1 || knows != reachesBlock1 {
+				t.Errorf("with %d bytes, it finds block %d, and claims to know block 1: %t", maxBytes, block, knows)
+			}
 		})
-	})
+	}
 }

@@ -30,11 +30,14 @@ import (
 )
 
 const (
-	// An index takes an eighth of what its blocks may take, and at least minBytes.
-	retainRatio = 8
-	minBytes    = 16 << 20
-	// fullTables tables of the largest size fill an index. maxTables bounds the reads of one lookup if they are smaller.
-	fullTables, maxTables = 16, 128
+	// An index may take at least minBytes. Unbounded is for one that no node uses, which a node cuts when it opens it.
+	minBytes, Unbounded = 16 << 20, math.MaxInt64
+	// fullTables tables of the largest size fill an index.
+	fullTables = 16
+	// A lookup reads each table. So if they are small, an index keeps only one for each bytesPerTable, or minTables.
+	bytesPerTable, minTables = 2560 << 10, 128
+	// maxWantedSpans bounds the gaps that one transfer fills.
+	maxWantedSpans = minTables + 1
 	// maxTableEntries bounds the memory for sorting.
 	maxTableEntries = 1 << 23
 
@@ -61,18 +64,18 @@ type view struct {
 	tables  []*storedTable      // by their first blocks
 }
 
-// Open opens the index in the directory of a chain, or of a copy, whose blocks may take retainBytes.
-func Open(fsys disk.FS, dir string, retainBytes int64) (*Index, error) {
-	return open(dir, logDir, retainBytes, disk.Options{FS: fsys})
+// Open opens the index in the directory of a chain, or of a copy, which may take maxBytes.
+func Open(fsys disk.FS, dir string, maxBytes int64) (*Index, error) {
+	return open(dir, logDir, maxBytes, disk.Options{FS: fsys})
 }
 
-func open(dir, logName string, retainBytes int64, options disk.Options) (*Index, error) {
+func open(dir, logName string, maxBytes int64, options disk.Options) (*Index, error) {
 	options.SegmentBytes, options.KeepHoles = minBytes/fullTables, true
 	log, err := disk.Open(filepath.Join(dir, logName), options)
 	if err != nil {
 		return nil, err
 	}
-	x := &Index{fsys: options.FS, dir: dir, log: log, maxBytes: max(retainBytes/retainRatio, minBytes)}
+	x := &Index{fsys: options.FS, dir: dir, log: log, maxBytes: max(maxBytes, minBytes)}
 	v := new(view)
 	// Without that file, the tables that have been dropped count as a gap.
 	var horizon promise.BlockNumber
@@ -105,7 +108,7 @@ func (v *view) with(t *storedTable) *view {
 // within returns the view without the damaged tables, and without the oldest ones beyond the bounds.
 func (v *view) within(maxBytes int64) *view {
 	tables := slices.DeleteFunc(slices.Clone(v.tables), func(t *storedTable) bool { return t.isDamaged.Load() })
-	first := len(tables)
+	first, maxTables := len(tables), int(max(minTables, maxBytes/bytesPerTable))
 	for bytes := int64(0); first > max(0, len(tables)-maxTables) && bytes < maxBytes; first-- {
 		bytes += int64(tables[first-1].entries) * entryBytes
 	}

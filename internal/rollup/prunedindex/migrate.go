@@ -22,7 +22,7 @@ func (x *Index) IsNew() bool {
 // Migrate takes over the index of a chain's disk that IsNew, and whose first block is oldest. Earlier releases did not note
 // what they had dropped, so the horizon is wherever that disk's knowledge begins.
 func (x *Index) Migrate(oldest promise.BlockNumber) error {
-	if byTwin, err := open(x.dir, twinLogDir, math.MaxInt64, disk.Options{FS: x.fsys, ReadOnly: true}); err == nil {
+	if byTwin, err := open(x.dir, twinLogDir, Unbounded, disk.Options{FS: x.fsys, ReadOnly: true}); err == nil {
 		err := byTwin.readTables(byTwin.view.Load(), []Span{{1, math.MaxUint64}}, x.add)
 		if err := errors.Join(err, byTwin.Close()); err != nil {
 			return err

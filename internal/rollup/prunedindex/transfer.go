@@ -27,7 +27,7 @@ const (
 // knows of those spans: from the index, or else from the stored blocks, of which those in final can no longer change.
 func (x *Index) Serve(blocks *blockstore.Store, final Span, argument []byte, w io.Writer) error {
 	var wanted []Span
-	if err := rlp.DecodeBytes(argument, &wanted); err != nil || len(wanted) > maxTables+1 {
+	if err := rlp.DecodeBytes(argument, &wanted); err != nil || len(wanted) > maxWantedSpans {
 		return wire.ErrMalformed
 	}
 	v := x.view.Load()
@@ -121,7 +121,7 @@ func (x *Index) Fill(ctx context.Context, fetch Fetch, peers []string, end promi
 	}
 	answers := 0
 	for i := 0; i < len(peers) && gaps != nil && diskErr == nil; i++ {
-		argument, _ := rlp.EncodeToBytes(gaps) // No field can fail to encode.
+		argument, _ := rlp.EncodeToBytes(gaps[:min(len(gaps), maxWantedSpans)]) // No field can fail to encode.
 		if fetch(ctx, peers[i], protocol.PrunedTables, argument, receive) == nil {
 			answers++
 		}
@@ -163,7 +163,7 @@ func (x *Index) FillFromDisks(disks []StoppedDisk, end promise.BlockNumber) erro
 	var horizon promise.BlockNumber
 	for _, d := range disks {
 		for _, logName := range []string{twinLogDir, logDir} {
-			other, err := open(d.Dir, logName, math.MaxInt64, disk.Options{FS: d.FS, ReadOnly: true})
+			other, err := open(d.Dir, logName, Unbounded, disk.Options{FS: d.FS, ReadOnly: true})
 			if err != nil {
 				continue
 			}

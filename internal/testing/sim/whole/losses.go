@@ -15,7 +15,8 @@ import (
 
 // isBeyondRepair reports whether a node says that it lacks a block, and has asked the others for it in vain.
 func isBeyondRepair(err error) bool {
-	return refusalIn(err).Reason == "unavailable" && strings.Contains(err.Error(), "could not repair")
+	reason := refusalIn(err).Reason
+	return reason == "lost" || reason == "unavailable" && strings.Contains(err.Error(), "could not repair")
 }
 
 var holeInRecord = regexp.MustCompile(`lacks settlement blocks (\d+) to (\d+)`)
