@@ -22,11 +22,12 @@ const (
 	ErrClaimExpired Reason = "claim_expired"
 	// The two receipts do not give one position or one sequence number to different promises.
 	ErrNoConflict Reason = "no_conflict"
-	// The call needs an EVM, such as to create a contract, pays the deposit vault unannounced, pays an address that
-	// nobody has, or is a payout or a deposit before release 3.
+	// The call needs an EVM, such as to create a contract, pays the deposit vault unannounced, or pays an address that
+	// nobody has.
 	ErrUnsupported Reason = "unsupported"
 	// The nonce is spent or promised, or an earlier leg of the request has it. A nonce that a final block has used
-	// gets this reason even if others apply, such as chain_lagging. The error has data.chainId and data.expectedNonce.
+	// gets this reason even if others apply, such as chain_lagging. The error has data.chainId and, unless the nodes
+	// that know it are away, data.expectedNonce.
 	ErrNonceTooLow Reason = "nonce_too_low"
 	// The nonce leaves a gap. The error has data.chainId and data.expectedNonce, which is the nonce for the sender's
 	// first leg on that chain.

@@ -56,6 +56,10 @@ A few terms recur:
 - [conservation.md](conservation.md): Chains join without ether and leave emptied, and a successor proves its ether or stops.
 - [money.md](money.md): Payouts go through a queue that headers count, fees are split evenly, and a surety stops farming.
 - [limits-at-the-call.md](limits-at-the-call.md): Clients fix a request's blocks and expiry when they are called.
+- [limits-by-any-clock.md](limits-by-any-clock.md): Any clock can refuse an expiry, a first block dates a request, and
+  `maxBlocksAhead` keeps 300 ms for its way.
+- [replacing-by-nonce.md](replacing-by-nonce.md): A higher fee for the same nonce goes ahead of a waiting request, and evicts nothing.
+- [unknown-is-no-value.md](unknown-is-no-value.md): What no node can tell is left out, and a look-up says how far back it reaches.
 
 ## Replication and recovery
 

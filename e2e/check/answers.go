@@ -181,8 +181,11 @@ func (j *judge) checkNonces() {
 func reportedNonce(h *requestHistory, call Call) (a account, nonce number, ok bool) {
 	if call.Refusal != nil {
 		data := call.Refusal.Data
+		if data.ExpectedNonce == nil {
+			return account{}, 0, false
+		}
 		isAboutNonce := data.Reason == "nonce_too_low" || data.Reason == "nonce_too_high"
-		return account{h.sender, data.ChainID}, data.ExpectedNonce, isAboutNonce
+		return account{h.sender, data.ChainID}, *data.ExpectedNonce, isAboutNonce
 	}
 	if call.Method != methodNonce {
 		return account{}, 0, false

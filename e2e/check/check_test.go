@@ -236,7 +236,7 @@ var doctorings = []doctoring{
 	{"an unused nonce is said to be taken", pendingNonce, func(r *Recording) {
 		s := newSender(&recorder{own: map[common.Hash]bool{}}, newKey(), 0, nil)
 		refusal := refusalFor("nonce_too_low")
-		refusal.Data.ChainID, refusal.Data.ExpectedNonce = r.Network.Chains[0].ChainID, 1
+		refusal.Data.ChainID, refusal.Data.ExpectedNonce = r.Network.Chains[0].ChainID, new(number(1))
 		r.Calls = append(r.Calls, Call{Request: len(r.Requests), Method: methodPromise, Sent: r.Start, Answered: r.End, Refusal: refusal})
 		r.Requests = append(r.Requests, s.compose(Request{}, r.Network.Chains[:1]).Request)
 	}},

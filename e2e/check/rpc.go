@@ -17,8 +17,9 @@ var httpClient = &http.Client{Timeout: 7 * time.Second, Transport: &http.Transpo
 type Refusal struct {
 	Code int
 	Data struct {
-		Reason                 string
-		ChainID, ExpectedNonce number
+		Reason        string
+		ChainID       number
+		ExpectedNonce *number `json:",omitempty"`
 	}
 }
 

@@ -102,8 +102,8 @@ func (s *sender) run(ctx, sending context.Context) {
 			for _, chain := range chains {
 				s.nonces[chain.ChainID]++
 			}
-		case call.Refusal != nil && call.Refusal.Data.ChainID != 0:
-			s.nonces[call.Refusal.Data.ChainID] = call.Refusal.Data.ExpectedNonce
+		case call.Refusal != nil && call.Refusal.Data.ExpectedNonce != nil:
+			s.nonces[call.Refusal.Data.ChainID] = *call.Refusal.Data.ExpectedNonce
 		}
 	}
 }

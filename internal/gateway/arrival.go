@@ -9,8 +9,9 @@ import (
 
 const (
 	// transitAllowance is how long a request may take into the book of a healthy network, with its blocks still counting from
-	// its arrival there. So a busy host does not get it refused.
-	transitAllowance = time.Second
+	// its arrival there. Without it, a calm network would refuse the requests that arrive just before a cut-off. It equals
+	// the delay from which a chain counts as lagging. See journal/limits-by-any-clock.md.
+	transitAllowance = 300 * time.Millisecond
 	// maxHeartbeatGap is the time of ten heartbeats.
 	maxHeartbeatGap = 250 * time.Millisecond
 )
@@ -23,7 +24,7 @@ type heardHeartbeat struct {
 }
 
 // hasTermsToFix reports whether a request needs fixTerms.
-func hasTermsToFix(r *protocol.Request) bool { return r.NamesBlocksAhead || r.TakesAnyPenalty }
+func hasTermsToFix(r *protocol.Request) bool { return r.NamesBlocksAhead || r.ExpiresAtMs != 0 }
 
 // allowance returns the transitAllowance of a request that is read now, or 0 if a fault is known to delay it: the gateway
 // has stood still since the request may have arrived, or has no leader, or one that has fallen silent.
@@ -34,21 +35,22 @@ func (h *heardHeartbeat) allowance(arrived, now time.Time, hasLeader bool) time.
 	return transitAllowance
 }
 
-// fixTerms makes a request's terms independent of how long it is held or sent again. Its blocks count from a moment.
+// fixTerms makes a request's terms independent of how long it is held or sent again. Its blocks count from a moment, and
+// it expires by this gateway's clock too.
 func (h *heardHeartbeat) fixTerms(r *protocol.Request, moment time.Time) {
-	if !h.HasRelease5 {
-		r.TakesAnyPenalty = false
-		return
-	}
-	var closedUntilMs uint64
+	var closedUntilMs, leaderMs uint64
 	for i := range r.Txs {
 		chain := h.rules.ChainByID(r.Txs[i].ChainID)
 		if chain < 0 || chain >= len(h.Slots) {
 			return
 		}
-		closedUntilMs = max(closedUntilMs, h.Slots[chain].ClosedUntilMs)
+		closedUntilMs, leaderMs = max(closedUntilMs, h.Slots[chain].ClosedUntilMs), h.Slots[chain].TimeMs
 	}
 	if r.NamesBlocksAhead {
 		r.ClosedUntilMs = uint64(max(1, int64(closedUntilMs)+moment.Sub(h.at).Milliseconds()))
+	}
+	r.GatewayLeadMs = 0
+	if leadMs := h.at.UnixMilli() - int64(leaderMs); h.HasRelease6 && r.ExpiresAtMs != 0 && leadMs > protocol.ClockToleranceMs {
+		r.GatewayLeadMs = uint64(leadMs)
 	}
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,17 +8,32 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/gateway/ethrpc"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func TestARequestNamesTheBlocksThatWereOpenAtItsArrival(t *testing.T) {
 	now := time.Now()
 	rules := genesis.Default(now)
-	for hasRelease5, want := range map[bool]uint64{true: 7300, false: 0} {
-		heard := &heardHeartbeat{&protocol.Heartbeat{HasRelease5: hasRelease5, Slots: []protocol.OpenSlot{{ClosedUntilMs: 7000}}}, now, rules}
-		r := &protocol.Request{Txs: []ethtx.Tx{{ChainID: rules.Chains[0].ChainID}}, NamesBlocksAhead: true, TakesAnyPenalty: true}
-		if heard.fixTerms(r, now.Add(300*time.Millisecond)); r.ClosedUntilMs != want || r.NeedsRelease5() != hasRelease5 {
-			t.Errorf("with release 5 %v: %+v", hasRelease5, r)
+	heard := &heardHeartbeat{&protocol.Heartbeat{Slots: []protocol.OpenSlot{{ClosedUntilMs: 7000}}}, now, rules}
+	r := &protocol.Request{Txs: []ethtx.Tx{{ChainID: rules.Chains[0].ChainID}}, NamesBlocksAhead: true}
+	if heard.fixTerms(r, now.Add(300*time.Millisecond)); r.ClosedUntilMs != 7300 {
+		t.Errorf("the request is %+v", r)
+	}
+}
+
+func TestARequestThatExpiresTellsTheBookHowFarItsGatewaysClockIsAhead(t *testing.T) {
+	now := time.Now()
+	rules := genesis.Default(now)
+	for _, c := range []struct {
+		leadMs            int64
+		hasRelease6       bool
+		expiresAtMs, want uint64
+	}{{9000, true, 1, 9000}, {9000, true, 0, 0}, {9000, false, 1, 0}, {protocol.ClockToleranceMs, true, 1, 0}, {-9000, true, 1, 0}} {
+		slots := []protocol.OpenSlot{{TimeMs: uint64(now.UnixMilli() - c.leadMs)}}
+		heard := &heardHeartbeat{&protocol.Heartbeat{HasRelease6: c.hasRelease6, Slots: slots}, now, rules}
+		r := &protocol.Request{Txs: []ethtx.Tx{{ChainID: rules.Chains[0].ChainID}}, ExpiresAtMs: c.expiresAtMs}
+		if heard.fixTerms(r, now); r.GatewayLeadMs != c.want || hasTermsToFix(r) != (c.expiresAtMs != 0) {
+			t.Errorf("%+v gives the lead %d", c, r.GatewayLeadMs)
 		}
 	}
 }
@@ -33,7 +47,7 @@ func TestANewGatewayHoldsTermsUntilItHearsALeader(t *testing.T) {
 		t.Fatal("the request goes on without its terms")
 	}
 	now = now.Add(2 * time.Second)
-	h.heard = &heardHeartbeat{&protocol.Heartbeat{HasRelease5: true, Slots: []protocol.OpenSlot{{ClosedUntilMs: 7000}}}, now, rules}
+	h.heard = &heardHeartbeat{&protocol.Heartbeat{Slots: []protocol.OpenSlot{{ClosedUntilMs: 7000}}}, now, rules}
 	if due := h.takeDue(now, 1); len(due) != 1 || r.ClosedUntilMs != 5000 {
 		t.Errorf("%d requests go on, and count from %d", len(due), r.ClosedUntilMs)
 	}
@@ -42,16 +56,14 @@ func TestANewGatewayHoldsTermsUntilItHearsALeader(t *testing.T) {
 func TestARequestThatIsNotHeldCountsFromItsArrival(t *testing.T) {
 	now := time.Now()
 	rules := genesis.Default(now)
-	justBeforeCutoff := rules.SealMs(0, 5) - 500
-	slots := []protocol.OpenSlot{{ClosedUntilMs: uint64(justBeforeCutoff)}}
-	r := &protocol.Request{Txs: []ethtx.Tx{{ChainID: rules.Chains[0].ChainID}}, NamesBlocksAhead: true}
-	(&heardHeartbeat{&protocol.Heartbeat{HasRelease5: true, Slots: slots}, now, rules}).fixTerms(r, now.Add(transitAllowance))
-	knownbug.Expect(t, 1333, func() error {
-		if open := rules.BlockAt(0, int64(r.ClosedUntilMs)) + 1; open != 5 {
-			return fmt.Errorf("it arrived while block 5 was open, and may count from block %d", open)
+	for beforeCutoffMs, want := range map[int64]promise.BlockNumber{500: 5, 301: 5, 1: 6} {
+		slots := []protocol.OpenSlot{{ClosedUntilMs: uint64(rules.SealMs(0, 5) - beforeCutoffMs)}}
+		r := &protocol.Request{Txs: []ethtx.Tx{{ChainID: rules.Chains[0].ChainID}}, NamesBlocksAhead: true}
+		(&heardHeartbeat{&protocol.Heartbeat{Slots: slots}, now, rules}).fixTerms(r, now.Add(transitAllowance))
+		if open := rules.BlockAt(0, int64(r.ClosedUntilMs)) + 1; open != want {
+			t.Errorf("it arrived %d ms before the cut-off of block 5, and may count from block %d", beforeCutoffMs, open)
 		}
-		return nil
-	})
+	}
 }
 
 func TestAStopOutlastsTheLongestCallOfTheSlowestChain(t *testing.T) {

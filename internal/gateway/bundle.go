@@ -36,9 +36,6 @@ func (g *gateway) prepareBundle(ctx context.Context, params []*fastjson.Value, w
 	if err != nil {
 		return g.refuseUnder(rules, err)
 	}
-	if err := g.checkRelease(r); err != nil {
-		return nil, err
-	}
 	r.MayWaitForGap = waitsForGap
 	p := newPendingRequest(ctx, r)
 	if hasSealed {

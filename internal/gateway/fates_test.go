@@ -35,6 +35,8 @@ type past struct {
 	nonces  protocol.Nonces
 	// isLost means that an override has lost the promise, and isOverridden that it has lost only newer ones.
 	isLost, isOverridden bool
+	// lastLost is the last block that the lost log may have promised, if the leader says.
+	lastLost promise.BlockNumber
 	// neverPromised, brokeEarly and overriddenAtMs are what the book says with "expired".
 	neverPromised  bool
 	brokeEarly     bool
@@ -130,7 +132,7 @@ func (p past) start(t *testing.T) *testNetwork {
 			s.serve(name, methods)
 		}
 	}
-	leader := &fakeLeader{epoch: 1, next: 2, script: p.decide}
+	leader := &fakeLeader{epoch: 1, next: 2, script: p.decide, lastLost: p.lastLost}
 	if p.isLost || p.isOverridden {
 		leader.log = 1
 	}
@@ -347,13 +349,22 @@ func TestARefusalNamesNoNonceThatCountsADoubtfulLeg(t *testing.T) {
 }
 
 func TestPendingCountsNoLegThatItsChainHasShownAsMissed(t *testing.T) {
-	for shown, want := range map[string]string{"0x8": `"0x1"`, "0x9": `"0x0"`} {
+	for _, c := range []struct {
+		shown, held string
+		finalInBook promise.BlockNumber
+		want        string
+	}{
+		{"0x9", "0x0", 7, `"0x0"`},
+		{"0x8", "0x0", 8, `"0x1"`},       // The book knows the shown blocks, so the leg is for block 9.
+		{"0x8", "0x1", 7, `"0x1"`},       // The chain holds the leg.
+		{"0x8", "0x0", 7, "unavailable"}, // It may have missed block 8.
+	} {
 		s, chain := newTestNetwork(t), past{}.chain()
-		chain["eth_blockNumber"] = always(shown, nil)
+		chain["eth_blockNumber"], chain["keelhaul_getHeldNonce"] = always(c.shown, nil), always(c.held, nil)
 		s.serve("ferrow", chain)
-		s.startLeader("sequencer-1", &fakeLeader{epoch: 1, closesChains: true, script: past{hasLanded: true}.decide})
-		if answer := s.post("/chain/ferrow", "eth_getTransactionCount", fmt.Sprintf(`[%q,"pending"]`, common.Address{1})); answer.gist() != want {
-			t.Errorf("with a leg in block 9, and block %s shown, the nonce is %s", shown, answer.gist())
+		s.startLeader("sequencer-1", &fakeLeader{epoch: 1, closesChains: true, final: c.finalInBook, script: past{hasLanded: true}.decide})
+		if answer := s.post("/chain/ferrow", "eth_getTransactionCount", fmt.Sprintf(`[%q,"pending"]`, common.Address{1})); answer.gist() != c.want {
+			t.Errorf("with promises up to block 9, and %+v, the nonce is %s", c, answer.gist())
 		}
 	}
 }
@@ -372,9 +383,45 @@ func (s *testNetwork) checkAnswer(path, method, params, unwanted string) func() 
 	}
 }
 
+var exactLookUp = fmt.Sprintf(`[%q,{"exact":true}]`, oldTx.Hash())
+
 func TestAPromiseWhoseLegLandsLateIsNotCalledBroken(t *testing.T) {
-	s := past{verdict: "broken", atDeadline: true, hasLanded: true}.start(t)
-	knownbug.Expect(t, 1565, s.checkLookUp("broken:landed"))
+	for want, p := range map[string]past{
+		"paid:landed":   {verdict: "broken", atDeadline: true, hasLanded: true},
+		"paid:unknown":  {verdict: "broken", atDeadline: true, away: "ferrow"},
+		"broken:missed": {verdict: "broken", atDeadline: true},
+		"final":         {verdict: "honored", hasLanded: true},
+	} {
+		p.start(t).wantGist(t, "/", "keelhaul_getTransactionStatus", exactLookUp, want)
+	}
+	past{}.start(t).wantGist(t, "/", "keelhaul_getTransactionStatus", strings.Replace(exactLookUp, "exact", "exakt", 1), "malformed")
+}
+
+func TestALookUpThatFindsNothingSaysHowFarBackItReaches(t *testing.T) {
+	sinceMs := func(s *testNetwork) int64 {
+		var none struct {
+			Stage   string
+			SinceMs *hexutil.Uint64
+		}
+		answer := s.post("/", "keelhaul_getTransactionStatus", exactLookUp)
+		if json.Unmarshal(answer.Result, &none) != nil || none.Stage != "none" || none.SinceMs == nil {
+			t.Fatalf("the answer is %s, %v", answer.Result, answer.Error)
+		}
+		return int64(*none.SinceMs)
+	}
+	if got := sinceMs(past{}.start(t)); got != 0 {
+		t.Errorf("the whole record reaches back to %d", got)
+	}
+	if got := sinceMs(past{pruned: "oracle-1 oracle-2"}.start(t)); got != 0x1000 {
+		t.Errorf("a pruned record reaches back to %d", got)
+	}
+	s := past{isLost: true, lastLost: 20}.start(t)
+	if got := sinceMs(s); got != s.Genesis.SealMs(0, 20) {
+		t.Errorf("after an override, the record reaches back to %d", got)
+	}
+	if before := time.Now().UnixMilli(); sinceMs(past{isLost: true}.start(t)) < before {
+		t.Error("the gateway rules out a lost promise, although the leader does not say what may be lost")
+	}
 }
 
 func TestAnUnknownHashIsRuledOutWhileTheLeadersLogStalls(t *testing.T) {
@@ -444,7 +491,7 @@ func TestARequestWhosePromiseMayBePrunedOrLostIsNotCalledExpired(t *testing.T) {
 		{past{pruned: oracles, brokeEarly: true}, "0x100000", "pruned"},
 		{past{pruned: "oracle-1", brokeEarly: true}, "0x100000", "expired"},
 		{past{overriddenAtMs: 0x1000}, "0x2000", "pruned"},
-		{past{overriddenAtMs: 0x1000}, "0x100000", "expired"},
+		{past{overriddenAtMs: 0x1000}, "0x100000", "pruned"},
 	} {
 		c.nonces = protocol.NoncesFree
 		c.start(t).wantGist(t, "/", "keelhaul_promise", fmt.Sprintf(`[{"txs":[%s],"expiresAtMs":%q}]`, quoted(oldTx), c.expiresAtMs), c.want)
@@ -471,10 +518,7 @@ func TestAGatewayThatHasHeardNobodyDoesNotSayThatNoBlockIsFinal(t *testing.T) {
 	if !strings.Contains(slots, "openBlock") {
 		t.Errorf("the answer is %s", slots)
 	}
-	knownbug.Expect(t, 1910, func() error {
-		if strings.Contains(slots, `"finalBlock":"0x0"`) {
-			return errors.New("the final block is 0")
-		}
-		return nil
-	})
+	if strings.Contains(slots, "finalBlock") {
+		t.Errorf("the answer names a final block: %s", slots)
+	}
 }

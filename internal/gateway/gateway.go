@@ -49,8 +49,6 @@ type gateway struct {
 	senderLimits *ratelimit.Senders
 	// leaderSigner is the key that the last leader's heartbeat named, or nil.
 	leaderSigner atomic.Pointer[common.Address]
-	// leaderTakesTerms is set for good by the first heartbeat with TakesTerms.
-	leaderTakesTerms atomic.Bool
 	// leaderLog is the Log of the last leader's heartbeat.
 	leaderLog atomic.Uint64
 	slots     slotMemory
@@ -124,7 +122,6 @@ func (g *gateway) Receive(now time.Time, from string, message any) {
 	g.feed.Receive(now, from, message)
 	leader, _ := g.Leader()
 	if heartbeat, isHeartbeat := message.(*protocol.Heartbeat); isHeartbeat && from == leader {
-		g.leaderTakesTerms.CompareAndSwap(false, heartbeat.TakesTerms)
 		g.leaderSigner.Store(&heartbeat.Signer)
 		g.leaderLog.Store(uint64(heartbeat.Log))
 		g.slots.note(now, heartbeat.Slots, g.node.Net.Tuning.Cutoff)

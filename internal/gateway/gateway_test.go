@@ -54,17 +54,12 @@ func must[T any](v T, err error) T {
 // newTestNetwork configures a whole network on loopback, and starts only its gateway, gateway-1. The gateway has the
 // limits for load tests in place of the default limits, unless the changes set others.
 func newTestNetwork(t *testing.T, changes ...func(*config.Topology)) *testNetwork {
-	return newTestNetworkOf(t, genesis.LatestRelease, changes...)
-}
-
-func newTestNetworkOf(t *testing.T, first genesis.Release, changes ...func(*config.Topology)) *testNetwork {
 	port, release, err := devnet.ReservePorts()
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(release)
 	genesis := genesis.Default(time.Now())
-	genesis.Release = first
 	hosts := map[config.Role][]string{}
 	nodeCounts := map[config.Role]int{
 		config.Gateway: 1, config.Sequencer: 3, config.ChainRole: 6, config.Settlement: 3, config.Oracle: 2,
@@ -161,11 +156,11 @@ type fakeLeader struct {
 	// log and next are the Log and the NextSequence of its heartbeats.
 	log  protocol.Era
 	next promise.Sequence
-	// final, clockAhead and chainAhead go into the first chain's slot.
-	final        promise.BlockNumber
-	clockAhead   time.Duration
-	chainAhead   time.Duration
-	closesChains bool
+	// final, lastLost, clockAhead and chainAhead go into the first chain's slot.
+	final, lastLost promise.BlockNumber
+	clockAhead      time.Duration
+	chainAhead      time.Duration
+	closesChains    bool
 
 	node     *node.Node
 	key      *ecdsa.PrivateKey
@@ -178,6 +173,7 @@ func (l *fakeLeader) Flush(time.Time) {}
 func (l *fakeLeader) Tick(time.Time) {
 	slots := slices.Repeat([]protocol.OpenSlot{{OpenBlock: 9, GasLeft: 1000, Accepting: !l.closesChains}}, 6)
 	slots[0].CommitCursor = protocol.Cursor{Block: 9, Next: 4}
+	slots[0].LastLostBlock = l.lastLost
 	if slots[0].FinalBlock = l.final; l.clockAhead > 0 {
 		slots[0].TimeMs = uint64(time.Now().Add(l.clockAhead).UnixMilli())
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"time"
@@ -27,11 +28,13 @@ type history struct {
 	oracles  relay
 	feed     *sequenced.Feed
 	resolver *resolver.Resolver
+	// lostUntilMs is the gateway's method of that name.
+	lostUntilMs func() uint64
 }
 
 // newHistory gives the methods a relay of their own, so that long statements hold up no verdict.
 func (g *gateway) newHistory() history {
-	return history{newRelay(g.node.Net, config.Oracle), g.feed, g.wallets.Resolver}
+	return history{newRelay(g.node.Net, config.Oracle), g.feed, g.wallets.Resolver, g.lostUntilMs}
 }
 
 func (g *gateway) mountHistory(methods jsonrpc.Methods) {
@@ -54,6 +57,22 @@ func (g *gateway) ReceiptAfter(ctx context.Context, txHash common.Hash, after pr
 // WereOverridden implements resolver.Sequencers.
 func (g *gateway) WereOverridden() bool { return g.leaderLog.Load() > 0 }
 
+// lostUntilMs returns a time after which no promise was made that an override or a recovery may have lost, or 0.
+func (g *gateway) lostUntilMs() (untilMs uint64) {
+	rules := g.node.Net.Current()
+	if heard := g.lastHeartbeat.Load(); heard != nil {
+		for i := range min(len(heard.Slots), len(rules.Chains)) {
+			if last := heard.Slots[i].LastLostBlock; last > 0 {
+				untilMs = max(untilMs, uint64(rules.SealMs(i, last)))
+			}
+		}
+	}
+	if untilMs == 0 && (g.WereOverridden() || rules.Succession != nil) { // The leader does not say.
+		return uint64(g.LatestTime().UnixMilli())
+	}
+	return untilMs
+}
+
 // A transactionStatus is the result of keelhaul_getTransactionStatus.
 type transactionStatus struct {
 	Stage string `json:"stage"`
@@ -66,31 +85,60 @@ type transactionStatus struct {
 
 // fateNames are the values of transactionStatus.Legs. A transaction is called missed only with proof.
 var fateNames = map[resolver.Fate]string{
-	resolver.Landed: "landed", resolver.Absent: "missed", resolver.Open: "open", resolver.Unknown: "open",
+	resolver.Landed: "landed", resolver.Absent: "missed", resolver.Open: "open", resolver.Unknown: "unknown",
 	resolver.Forgotten: "pruned",
+}
+
+// statusOptions are the second parameter of keelhaul_getTransactionStatus.
+type statusOptions struct {
+	// Exact asks for the stages paid and none, and the fate unknown. Without it, they are broken, null and open.
+	Exact bool
+}
+
+// UnmarshalJSON refuses an unknown member, which would not be honored.
+func (o *statusOptions) UnmarshalJSON(text []byte) error {
+	type object statusOptions
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode((*object)(o))
+}
+
+// describeBreak sets the stage and the legs of a promise whose verdict is broken.
+func (s *transactionStatus) describeBreak(fates []resolver.Fate, options statusOptions) {
+	s.Stage = "broken"
+	for _, fate := range fates {
+		if options.Exact && fate != resolver.Absent {
+			s.Stage = "paid"
+		}
+		if !options.Exact && fate == resolver.Unknown {
+			fate = resolver.Open
+		}
+		s.Legs = append(s.Legs, fateNames[fate])
+	}
 }
 
 // transactionStatus implements keelhaul_getTransactionStatus.
 func (h history) transactionStatus(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var txHash common.Hash
-	if err := p.Bind(&txHash); err != nil {
+	var options statusOptions
+	if err := p.Bind(&txHash, new(&options)); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	found, err := h.resolver.NewestPromise(ctx, txHash)
-	if err != nil || found.Promise == nil {
+	switch {
+	case err != nil, found.Promise == nil && !options.Exact:
 		return nil, err
+	case found.Promise == nil:
+		return map[string]any{"stage": "none", "sinceMs": hexutil.Uint64(max(found.SinceMs(), h.lostUntilMs()))}, nil
 	}
 	status := &transactionStatus{Stage: "promised", Paid: found.Paid}
 	switch found.Status {
 	case resolver.Honored:
 		status.Stage = "final"
 	case resolver.Broken:
-		status.Stage = "broken"
-		for _, fate := range h.resolver.FatesOfLegs(ctx, txHash, found) {
-			status.Legs = append(status.Legs, fateNames[fate])
-		}
+		status.describeBreak(h.resolver.FatesOfLegs(ctx, txHash, found), options)
 	default:
 		if isIncluded, err := h.resolver.IsIncluded(ctx, found.Promise); err != nil {
 			return nil, err

@@ -29,7 +29,7 @@ func (g *gateway) server() *jsonrpc.Server {
 	settlement := newRelay(g.node.Net, config.Settlement)
 	events := newEventSource(g.node.Net)
 	methods := jsonrpc.Methods{
-		"keelhaul_slots":       g.slotsMethod(oracles),
+		"keelhaul_slots":       g.slotsMethod(oracles, settlement),
 		"keelhaul_network":     g.knowingChains(networkMethod(g.node.Net, g.presentChains, g.leaderSigner.Load, oracles, settlement)),
 		"keelhaul_subscribe":   g.withSequenced(events.subscribe),
 		"keelhaul_unsubscribe": jsonrpc.Unsubscribe,
@@ -66,9 +66,6 @@ func (g *gateway) promiseMethod(ctx context.Context, params []*fastjson.Value) (
 	rules := g.node.Net.Current()
 	if err := readPromiseRequest(rules, params, &r); err != nil {
 		return g.refuseUnder(rules, err)
-	}
-	if err := g.checkRelease(&r); err != nil {
-		return nil, err
 	}
 	return g.forward(ctx, &r), nil
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
@@ -31,19 +30,16 @@ func mountPayouts(methods jsonrpc.Methods, oracles, settlement relay) {
 		send := func(ctx context.Context, result any, _ string, _ ...any) error {
 			if mayRepeat == nil || !*mayRepeat {
 				var account struct {
-					Nonce, Release hexutil.Uint64
-					UnusedNonces   []hexutil.Uint64
+					Nonce        hexutil.Uint64
+					UnusedNonces []hexutil.Uint64
 				}
 				if err := settlement.read(ctx, &account, "keelhaul_getPayouts", order.Account); err != nil {
 					return err
 				}
 				mayRepeat = new(order.Nonce >= uint64(account.Nonce) || slices.Contains(account.UnusedNonces, hexutil.Uint64(order.Nonce)))
-				if tag == nil && genesis.Release(account.Release) >= genesis.Release5 {
+				if tag == nil {
 					tag = new(hexutil.Uint64(rand.Uint64() | 1))
 				}
-			}
-			if tag == nil { // A member of release 4 takes no third parameter.
-				return settlement.act(ctx, result, name, order, mayRepeat)
 			}
 			return settlement.act(ctx, result, name, order, mayRepeat, tag)
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestAMissedLegStaysMissedOnceItsBlockIsPruned(t *testing.T) {
@@ -48,7 +47,9 @@ func TestALegIsNotCalledPrunedWhileItsIndexMayKnowIt(t *testing.T) {
 func TestADistantExpiryDeniesNoPromiseThatAnOverrideMayHaveLost(t *testing.T) {
 	s := past{overriddenAtMs: 0x1000, nonces: protocol.NoncesFree}.start(t)
 	request := fmt.Sprintf(`[{"txs":[%s],"expiresAtMs":"0x100000"}]`, quoted(oldTx))
-	knownbug.Expect(t, 1902, s.checkAnswer("/", "keelhaul_promise", request, "expired"))
+	if answer := s.post("/", "keelhaul_promise", request); answer.gist() != "pruned" || !answer.Error.Data.LimitsPassed {
+		t.Errorf("the answer is %+v", answer.Error)
+	}
 }
 
 func TestARequestThatHasJustExpiredNeedsNoOracle(t *testing.T) {
@@ -57,10 +58,12 @@ func TestARequestThatHasJustExpiredNeedsNoOracle(t *testing.T) {
 	p.start(t).wantGist(t, "/", "keelhaul_promise", request, "expired")
 }
 
-func TestALateRequestNeedsNoOracleAfterAnUpgrade(t *testing.T) {
+func TestALateRequestIsToldThatItsLimitsHavePassedWhileNoOracleAnswers(t *testing.T) {
 	s := past{away: "oracle-1 oracle-2", nonces: protocol.NoncesFree}.start(t)
 	request := fmt.Sprintf(`[{"txs":[%s],"expiresAtMs":"%#x"}]`, quoted(oldTx), time.Now().UnixMilli()-1)
-	knownbug.Expect(t, 2125, s.checkAnswer("/", "keelhaul_promise", request, "unavailable"))
+	if answer := s.post("/", "keelhaul_promise", request); answer.gist() != "unavailable" || !answer.Error.Data.LimitsPassed {
+		t.Errorf("the answer is %+v", answer.Error)
+	}
 }
 
 func TestABundlesOtherLegIsNotCalledMissedBeyondTheIndex(t *testing.T) {

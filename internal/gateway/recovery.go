@@ -73,10 +73,10 @@ func newPendingRequest(ctx context.Context, r *protocol.Request) *pendingRequest
 	r.MayWait = true
 	r.Client, r.Connection = ratelimit.Of(ctx).Identity()
 	p.size += rangeOverhead * len(r.Blocks)
-	if r.NamesBlocksAhead {
-		p.size += binary.MaxVarintLen64
+	if hasTermsToFix(r) {
+		p.size += 2 * binary.MaxVarintLen64
 	}
-	if r.NeedsRelease3() {
+	if r.Kind == protocol.KindQuote || r.NamesCover() {
 		p.size += txOverhead // That also holds a penalty and a beneficiary.
 	}
 	for i := range r.Drafts {
@@ -291,9 +291,6 @@ func (g *gateway) checkPromiseRequest(now time.Time, p *pendingRequest) {
 	g.metrics.decode.Observe(now.Sub(p.arrived).Seconds())
 	p.sender = p.request.Txs[0].From
 	p.decoded = now
-	if p.err == nil && p.unlessRepeat == nil && !g.hasRelease3() {
-		p.unlessRepeat = p.request.CheckConsent()
-	}
 	if p.err == nil && p.unlessRepeat == nil && !g.senderLimits.Allow(now, p.sender) {
 		p.unlessRepeat = errSenderLimited
 	}

@@ -2,18 +2,14 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"io"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -45,26 +41,6 @@ func TestARelayedReadOutlastsTheEvictionOfItsNewConnection(t *testing.T) {
 	defer chain.Close()
 	if answer := s.post("/chain/ferrow", "eth_blockNumber", "[]"); answer.Error != nil {
 		t.Fatal(answer.Error)
-	}
-}
-
-// A node of release 4 moves a filter on as it answers.
-func TestAFilterPollWhoseAnswerIsLostIsNotRepeated(t *testing.T) {
-	s := newTestNetwork(t)
-	var polls atomic.Int32
-	chain := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if body, _ := io.ReadAll(r.Body); !strings.Contains(string(body), "eth_getFilterChanges") {
-			io.WriteString(w, `{"jsonrpc":"2.0","id":1,"error":{"code":-32601,"message":"no such method"}}`)
-			return
-		}
-		polls.Add(1)
-		panic(http.ErrAbortHandler)
-	})}
-	go chain.Serve(must(net.Listen("tcp", s.Locate("ferrow").HTTP)))
-	defer chain.Close()
-	answer := s.post("/chain/ferrow", "eth_getFilterChanges", `["0x1"]`)
-	if answer.Error == nil || !errors.Is(answer.Error, refusal.OutcomeUnknown) || polls.Load() != 1 {
-		t.Errorf("the chain was polled %d times, and the client got %v", polls.Load(), answer.Error)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/resolver"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -63,6 +64,14 @@ func (m *slotMemory) final(chain int) (block promise.BlockNumber, isKnown bool) 
 // IsClosed implements ethrpc.Backend.
 func (g *gateway) IsClosed(chain int) bool { return g.slots.isClosed[chain].Load() }
 
+// FinalInBook implements ethrpc.Backend.
+func (g *gateway) FinalInBook(chain int) promise.BlockNumber {
+	if heard := g.lastHeartbeat.Load(); heard != nil && chain < len(heard.Slots) {
+		return heard.Slots[chain].FinalBlock
+	}
+	return 0
+}
+
 // LatestTime implements resolver.Sequencers.
 func (g *gateway) LatestTime() time.Time {
 	return time.Now().Add(time.Duration(max(0, g.slots.leaderAheadMs.Load())) * time.Millisecond)
@@ -74,14 +83,14 @@ func (g *gateway) ChainTime(chain int) (time.Time, bool) {
 }
 
 // slotsMethod returns keelhaul_slots, which gives the chains' open blocks as of the leader's last heartbeat.
-func (g *gateway) slotsMethod(oracles relay) jsonrpc.Method {
+func (g *gateway) slotsMethod(keepers ...relay) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		if err := p.Bind(); err != nil {
 			return nil, err
 		}
 		g.stalls.awaitCatchUp(ctx) // Clients that have left this gateway come back as soon as this method answers.
 		rules := g.node.Net.Current()
-		g.slots.learnUnknownFinals(ctx, rules, oracles)
+		g.learnUnknownFinals(ctx, rules, keepers)
 		var known []protocol.OpenSlot
 		var knownAt time.Time
 		if err := g.node.PublicCall(ctx, func() { known, knownAt = g.Slots(), g.SlotsAt() }); err != nil {
@@ -93,7 +102,6 @@ func (g *gateway) slotsMethod(oracles relay) jsonrpc.Method {
 			if !chain.IsOpen() {
 				continue
 			}
-			final, _ := g.slots.final(i)
 			slot := g.slotWithoutLeader(rules, i, now)
 			if i < len(known) {
 				slot = known[i]
@@ -110,27 +118,51 @@ func (g *gateway) slotsMethod(oracles relay) jsonrpc.Method {
 				"timeMs":            hexutil.Uint64(slot.TimeMs),
 				"closedUntilMs":     hexutil.Uint64(slot.ClosedUntilMs),
 				"openSinceMs":       hexutil.Uint64(slot.OpenSinceMs),
-				"finalBlock":        hexutil.Uint64(final),
 			})
+			if final, isKnown := g.slots.final(i); isKnown {
+				slots[len(slots)-1]["finalBlock"] = hexutil.Uint64(final)
+			}
 		}
 		return slots, nil
 	}
 }
 
-// learnUnknownFinals asks the oracles for the final blocks of which no leader has told this gateway.
-func (m *slotMemory) learnUnknownFinals(ctx context.Context, rules *genesis.Genesis, oracles relay) {
-	ctx, cancel := context.WithTimeout(ctx, finalBlockTimeout)
-	defer cancel()
-	for i, chain := range rules.Chains {
-		if _, isKnown := m.final(i); isKnown || !chain.IsOpen() {
-			continue
-		}
-		var final struct{ Number hexutil.Uint64 }
-		if oracles.read(ctx, &final, "keelhaul_getFinalBlock", hexutil.Uint64(chain.ChainID)) != nil {
-			return
-		}
-		m.noteFinal(i, promise.BlockNumber(final.Number))
+// learnUnknownFinals asks for the final blocks of which no leader has told this gateway. It asks the keepers of the record
+// and each chain at once, until it has one answer for each chain.
+func (g *gateway) learnUnknownFinals(ctx context.Context, rules *genesis.Genesis, keepers []relay) {
+	unknown := g.slots.withUnknownFinals(rules)
+	if len(unknown) == 0 {
+		return
 	}
+	ctx, stop := context.WithTimeout(ctx, finalBlockTimeout)
+	defer stop()
+	resolver.InParallel(ctx, len(keepers)+1, func(ctx context.Context, source int) {
+		resolver.InParallel(ctx, len(unknown), func(ctx context.Context, i int) {
+			var final *struct{ Number hexutil.Uint64 }
+			var err error
+			if source < len(keepers) {
+				err = keepers[source].read(ctx, &final, "keelhaul_getFinalBlock", hexutil.Uint64(rules.Chains[unknown[i]].ChainID))
+			} else {
+				err = g.wallets.Nodes(unknown[i]).Read(ctx, &final, "eth_getHeaderByNumber", "finalized")
+			}
+			if err == nil && final != nil {
+				g.slots.noteFinal(unknown[i], promise.BlockNumber(final.Number))
+			}
+			if len(g.slots.withUnknownFinals(rules)) == 0 {
+				stop()
+			}
+		})
+	})
+}
+
+// withUnknownFinals returns the indexes of the open chains whose final blocks are not known.
+func (m *slotMemory) withUnknownFinals(rules *genesis.Genesis) (chains []int) {
+	for i := range rules.Chains {
+		if _, isKnown := m.final(i); !isKnown && rules.Chains[i].IsOpen() {
+			chains = append(chains, i)
+		}
+	}
+	return chains
 }
 
 // slotWithoutLeader returns a slot that does not accept requests.

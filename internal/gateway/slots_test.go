@@ -39,6 +39,18 @@ func TestTheFinalBlockIsKnownWithoutALeader(t *testing.T) {
 	}
 }
 
+func TestAMemberOrAChainTellsTheFinalBlockWhileNoOracleDoes(t *testing.T) {
+	for name, method := range map[string]string{"settlement-1": "keelhaul_getFinalBlock", "ferrow": "eth_getHeaderByNumber"} {
+		s := newTestNetwork(t)
+		s.serve(name, jsonrpc.Methods{method: always(map[string]string{"number": "0x3"}, nil)})
+		for deadline := time.Now().Add(10 * time.Second); s.firstSlot().FinalBlock != 3; time.Sleep(tick) {
+			if time.Now().After(deadline) {
+				t.Fatalf("the gateway does not ask %s", name)
+			}
+		}
+	}
+}
+
 func TestAGatewayWithASlowClockDoesNotCallADuePromiseOpen(t *testing.T) {
 	lookUpAtASilentChain(t, &fakeLeader{epoch: 1, clockAhead: 2 * time.Hour})
 }

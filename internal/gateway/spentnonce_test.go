@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"net"
 	"strings"
 	"sync"
@@ -13,10 +12,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
-func TestTheExpectedNonceCountsPromisesWhileNoLeaderAnswers(t *testing.T) {
+// refuseWithoutALeader returns the refusal of a wallet whose nonce is spent. held has the held nonces of the nodes that know theirs.
+func refuseWithoutALeader(t *testing.T, held map[string]string) jsonrpc.ErrorData {
 	s := newTestNetwork(t, func(topology *config.Topology) {
 		standby, _ := topology.Node("ferrow")
 		for _, address := range []*string{&standby.HTTP, &standby.Peer} {
@@ -26,28 +25,32 @@ func TestTheExpectedNonceCountsPromisesWhileNoLeaderAnswers(t *testing.T) {
 		standby.Name += ".standby"
 		topology.Nodes = append(topology.Nodes, standby)
 	})
-	for name, held := range map[string]string{"ferrow": "0x1", "ferrow.standby": "0x4"} {
+	for _, name := range []string{"ferrow", "ferrow.standby"} {
 		chain := past{isReplaced: true}.chain()
-		chain["keelhaul_getHeldNonce"] = always(held, nil)
+		if chain["keelhaul_getHeldNonce"] = always(held[name], nil); held[name] == "" {
+			chain["keelhaul_getHeldNonce"] = always(nil, refusal.Unavailable)
+		}
 		s.serve(name, chain)
 	}
 	answer := s.post("/chain/ferrow", "eth_sendRawTransaction", "["+quoted(oldTx)+"]")
-	if answer.gist() != "nonce_too_low" || answer.Error.Data.ExpectedNonce != 4 {
-		t.Errorf("the answer is %+v", answer.Error)
+	if answer.gist() != "nonce_too_low" {
+		t.Fatalf("the answer is %s", answer.gist())
+	}
+	return answer.Error.Data
+}
+
+func TestTheExpectedNonceCountsPromisesWhileNoLeaderAnswers(t *testing.T) {
+	if data := refuseWithoutALeader(t, map[string]string{"ferrow": "0x1", "ferrow.standby": "0x4"}); data.ExpectedNonce != 4 || data.NonceUnknown {
+		t.Errorf("the refusal has %+v", data)
 	}
 }
 
 func TestNoNonceIsExpectedWhileNobodySaysWhichArePromised(t *testing.T) {
-	s := newTestNetwork(t)
-	chain := past{isReplaced: true}.chain()
-	chain["keelhaul_getHeldNonce"] = always(nil, refusal.Unavailable)
-	s.serve("ferrow", chain)
-	knownbug.Expect(t, 2163, func() error {
-		if s.post("/chain/ferrow", "eth_sendRawTransaction", "["+quoted(oldTx)+"]").Error.Data.ExpectedNonce == 1 {
-			return errors.New("the refusal counts only the shown blocks")
+	for _, held := range []map[string]string{nil, {"ferrow": "0x1"}, {"ferrow.standby": "0x4"}} {
+		if data := refuseWithoutALeader(t, held); !data.NonceUnknown || data.ExpectedNonce != 0 || uint64(data.ChainID) != ferrow {
+			t.Errorf("with the held nonces %v, the refusal has %+v", held, data)
 		}
-		return nil
-	})
+	}
 }
 
 func TestASlowChainIsAskedOnlyOnceWhileNoOracleAnswers(t *testing.T) {

@@ -17,26 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-var errNeedsUpgrade = refusal.Malformed.Because(
-	"penalty, beneficiary, bound bundles and quotes need release 3, which the operator starts with keelhaul admin finish-upgrade")
-
 var errNoLeaderYet = refusal.Unavailable.Because("this gateway has not heard from a leader yet")
-
-// hasRelease3 reports whether the book is known to judge terms and bindings.
-func (g *gateway) hasRelease3() bool {
-	return g.leaderTakesTerms.Load() || g.node.Net.Genesis.FirstRelease() >= genesis.Release3
-}
-
-// checkRelease refuses a request whose rules may not be in force yet.
-func (g *gateway) checkRelease(r *protocol.Request) error {
-	switch {
-	case !r.NeedsRelease3() || g.hasRelease3():
-		return nil
-	case g.leaderSigner.Load() == nil:
-		return errNoLeaderYet
-	}
-	return errNeedsUpgrade
-}
 
 func readPenalty(v *fastjson.Value, r *protocol.Request) error {
 	var ok bool
@@ -61,9 +42,6 @@ func (g *gateway) quoteMethod(ctx context.Context, params []*fastjson.Value) (js
 	r, err := readQuoteRequest(rules, params)
 	if err != nil {
 		return g.refuseUnder(rules, err)
-	}
-	if err := g.checkRelease(r); err != nil {
-		return nil, err
 	}
 	start := g.forward(ctx, r)
 	return func(reply jsonrpc.Reply) {

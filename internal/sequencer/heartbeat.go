@@ -69,6 +69,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		TakesTerms:      true,
 		HasRelease5:     s.book.Rules() >= admission.Rules10,
 		NeedsUpgrade:    s.book.NeedsUpgrade(),
+		HasRelease6:     s.hasRelease6(),
 	}
 	var oldestWaiting map[string]protocol.FrameID
 	if heartbeat.Leading {
@@ -85,3 +86,6 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		s.host.Send(gateway, new(heartbeat))
 	}
 }
+
+// hasRelease6 reports whether every replica can read the requests that protocol.Request.NeedsRelease6 describes.
+func (s *Sequencer) hasRelease6() bool { return s.book.Rules() >= admission.Rules11 }

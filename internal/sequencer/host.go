@@ -66,7 +66,10 @@ func (h *nodeHost) Send(to string, message any) { h.Transport.Post(to, message) 
 
 func (h *nodeHost) Gateways() []string { return h.Transport.Gateways() }
 
-func (h *nodeHost) Decided(raftlog.EntryID) { h.sharing.Store(int32(h.sequencer.load.Level())) }
+func (h *nodeHost) Decided(raftlog.EntryID) {
+	h.sharing.Store(int32(h.sequencer.load.Level()))
+	h.checker.HasRelease6.Store(h.sequencer.hasRelease6())
+}
 
 // maxQueuedLegBytes bounds the legs that wait for a chain whose socket is full.
 const maxQueuedLegBytes = load.MaxWindowBytes / 2

@@ -57,6 +57,24 @@ func TestARequestThatExpiresInAShortStallIsNotAdmitted(t *testing.T) {
 	}
 }
 
+func TestASlowLeaderAdmitsNothingThatHasExpiredByTheChainsClocks(t *testing.T) {
+	for expiresInMs, want := range map[int64]refusal.Reason{300: refusal.Unavailable, 700: refusal.None} {
+		c := newCluster(t)
+		c.loses = func(sent envelope) bool {
+			if pong, isPong := sent.message.(*protocol.Pong); isPong {
+				pong.ChainMs += 500
+			}
+			return false
+		}
+		c.runUntil(c.seal(c.leader().window(0).First + 1).Add(200 * time.Millisecond))
+		c.submitWith(protocol.Request{ExpiresAtMs: uint64(c.now.UnixMilli() + expiresInMs)})
+		c.run(recoveryTime)
+		if got := c.lastDecision(); got.Refusal != want || (got.Batch != nil) != (want == refusal.None) {
+			t.Errorf("a request that expires in %d ms got %+v", expiresInMs, got)
+		}
+	}
+}
+
 func TestAWaitThatEndsInAStallGetsNoBlockThatHasClosedSince(t *testing.T) {
 	c := newCluster(t)
 	first := c.openNextBlock() + 1

@@ -1,10 +1,7 @@
 # 6. A request is refused, and is executed all the same
 
-- **State:** partly fixed
+- **State:** limit
 - **Found by:** reading the journal and the documents
-- **Kind:** wrong answer
-- **Known issue:** A copy of a request with no expiry, if its client has stopped waiting, can be admitted after its
-  retry was refused (G10).
 - **How it showed:** A gateway was paused for 4 s. Its clients gave up and were refused at the other gateway. The first
   then woke, and forwarded their requests.
 - **Cause:** A request's time limits began when the gateway read it, however long it had waited in the socket. After a
@@ -25,14 +22,14 @@
   is delayed inside the network now dies with its attempt: each frame names the time, on the leader's clock, at which
   its gateway gives up its last request, and the leader drops it after that.
 - **Cost:** After a stall of 2 s or more, a gateway refuses new requests as `overloaded` for 250 ms.
-- **Why it is no limit:** The two runs do look the same to every node, but both reasons end in a cost. A book could
-  refuse for ever what it has refused once, so that each retry must be signed anew, with a memory that grows. And a
-  gateway that is cut off could say `outcome_unknown`.
 - **Test:** `TestARequestThatMayHaveWaitedThroughAStallIsNotForwarded`, `TestARequestThatExpiredDuringAStallIsNotSent`
   and `TestNothingIsSentForAClientThatHasGone`. For a request with an expiry,
   `TestACopyThatWasOnItsWayIsNotAdmittedAfterARefusalElsewhere` and `TestExpiredIsFinalWhateverALaterLeadersClockShows`.
   For a late frame, `TestAFrameThatItsGatewayHasGivenUpIsDropped` and
   `TestAFrameEndsOnTheLeadersClockWhenItsRequestsBecomeUnknown`.
-  `TestACopyWithoutAnExpiryIsNotAdmittedAfterARefusalElsewhere` is expected to fail.
-- **Still open:** After no answer or `outcome_unknown`, a copy of a request may be executed although a retry was refused.
-  Only `expired` is final, so set `expiresAtMs`. A wallet cannot, and should send the same transaction again.
+  For a request without limits, `TestADelayedCopyIsNotAdmittedOnceItsNonceIsCancelled`.
+- **Later:** Keelhaul's clients give every request a last block, so every doubt ends in a receipt or in a final
+  refusal. Anyone can end it at once, by using the nonce; see [replacing-by-nonce.md](../replacing-by-nonce.md).
+- **Limit:** A wallet's transaction names no time, so a delayed first copy and a new attempt are the same bytes. A node that refuses
+  the one refuses the other, and no transaction could be sent again once it was refused, against G10 and G43. Ethereum's nodes
+  have the same limit.

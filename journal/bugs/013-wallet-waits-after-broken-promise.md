@@ -1,9 +1,7 @@
 # 13. A wallet waits for ever after its promise broke
 
-- **State:** partly fixed
+- **State:** limit
 - **Found by:** reading the journal and the documents
-- **Kind:** wrong answer
-- **Known issue:** viem and ethers can wait for ever after a broken promise (G43).
 - **How it showed:** The transaction's receipt stays null, and nothing says why.
 - **Cause:** A chain drops a late leg, and nobody sends the transaction again.
 - **Fix:** `eth_sendRawTransactionSync` notices the broken promise, asks for a new one, and fails with the reason if
@@ -25,8 +23,5 @@
   promised, so the patch was dropped. That is no proof that no fix exists. The book could keep a wallet's missed
   transaction and its nonce, as a mempool does, and never call it `missed`. That changes G11, and was not built.
 - **Test:** `TestSyncReturnsThePromiseThatWasKept` and `TestALookUpSaysThatAPromiseBroke`, which fail without the fix.
-  `TestAWalletThatPollsLearnsThatItsPromiseBroke` is expected to fail.
-- **Still open:** If a promise breaks, the penalty is paid, but the transaction's receipt stays null, as for a
-  transaction that Ethereum has dropped. Only `eth_getTransactionByHash` says why, so a wallet that polls just the
-  receipt waits on, as does ethers for a transaction behind another of its sender. Give `wait` a timeout, and send the
-  same transaction again.
+- **Limit:** The rest lies in ethers. Its `wait` ends only with a receipt, a replacement or a timeout, so it waits for any transaction
+  that a node has dropped, on Ethereum too. A cancellation by the nonce is such a replacement.

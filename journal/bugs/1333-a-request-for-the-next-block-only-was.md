@@ -1,10 +1,7 @@
 # 1333. A request for the next block only was executed in a later one
 
-- **State:** partly fixed
+- **State:** limit
 - **Found by:** an independent check
-- **Kind:** wrong answer
-- **Known issue:** Over plain JSON-RPC, a delay of up to 1 s that the gateway has not yet noticed can move
-  `maxBlocksAhead` on to later blocks. Both clients name exact blocks (G49).
 - **How it showed:** While a chain restarted, a bundle with `maxBlocksAhead: 1` was held for 2.7 s, and promised a block
   late.
 - **Cause:** The book counted from its own first sight of the request, whatever time it had spent in a hold, a failover
@@ -17,8 +14,10 @@
   not heard that for 250 ms.
 - **Cost:** Six bytes in such a request. It now gets `unavailable` in a restart that crosses a cut-off: its terms win
   over G30. The rule starts at `finish-upgrade`. The default of three blocks still counts from the book.
-- **Test:** `TestBlocksAheadCountFromTheArrivalAtTheGateway`, `TestARequestNamesTheBlocksThatWereOpenAtItsArrival`,
+- **Test:** `TestBlocksAheadCountFromTheArrivalAtTheGateway`, `TestARequestThatIsNotHeldCountsFromItsArrival`,
   `TestANewGatewayHoldsTermsUntilItHearsALeader` and `TestARequestThatAFaultDelaysGetsNoAllowance`.
-- **Still open:** A fault that begins just as the request arrives can still move it on. A request that arrives just
-  before a cut-off must be either moved or refused, and a healthy network should not refuse it.
-  `TestARequestThatIsNotHeldCountsFromItsArrival` is expected to fail.
+- **Later:** The second became 300 ms, and Keelhaul's clients name an exact `max` in every request.
+  Without any allowance, a calm network refused 21 of 44,919 requests, and a rolling restart broke G30 in three runs of six.
+  See [limits-by-any-clock.md](../limits-by-any-clock.md).
+- **Limit:** A request that arrives a moment before a cut-off cannot reach the book in time. So it must be either refused, against
+  G30 to G32, or counted from the next block. `maxBlocksAhead` does the second for at most 300 ms, and `max` does the first.

@@ -8,4 +8,4 @@
 - **Fix:** Until then the gateways make the book's check, with the same code. To refuse every bound leg, as was
   proposed, would stop both clients, which bind by default.
 - **Cost:** none. The record's old rules still pay for no split.
-- **Test:** `TestABoundLegIsRefusedAloneBeforeTheBookChecksBindings`, which got a receipt without the fix.
+- **Test:** None any more. Release 6 deleted that code with the support for nodes and rules of release 4 and before.

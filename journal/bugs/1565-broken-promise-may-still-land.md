@@ -1,16 +1,12 @@
 # 1565. A promise is broken and paid, and its transaction lands afterwards
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a review of the documented limits
-- **Kind:** wrong answer
-- **Known issue:** The transaction of a promise that is broken and paid can still land. Look up each leg before you pay
-  anew (G2).
 - **How it showed:** A chain that was away for over 30 s seals its overdue blocks with their legs. A user who has paid anew
   pays twice.
 - **Cause:** The verdict comes at the deadline, whether or not the chain has sealed.
 - **Fix:** The look-up of a broken promise says of each leg whether it has `landed`, has `missed` or is `open`, and so do
   both clients and `keelhaul lookup`. No answer says `missed` or `promise_broken` without proof.
-- **Still open:** The stage stays `broken`, so a program that does not read `legs` may still pay again.
 - **Attempt:** [A patch](../voiding-paid-legs.patch) has a chain undo its unsealed legs once all their deadlines have
   passed. In a unit test, that voided the leg after a halt. It failed in three ways. A block that was sealed in time,
   and then cut off from settlement, kept its leg. So did a block in which another leg has a later deadline, since a
@@ -18,5 +14,7 @@
   has no record that undoes a leg. The first needs a rule by which settlement rejects a late block, and the others need
   new formats. A voided leg would also split a bundle whose other legs have landed. The patch was not run on real
   processes.
-- **Test:** `TestEveryEntranceTellsTheFateOfAnOldRequest`; `TestAPromiseWhoseLegLandsLateIsNotCalledBroken` is expected to
-  fail.
+- **Test:** `TestEveryEntranceTellsTheFateOfAnOldRequest` and `TestAPromiseWhoseLegLandsLateIsNotCalledBroken`.
+- **Later:** With `{exact: true}`, the stage is `broken` only if every leg has missed, and otherwise `paid`. Both clients and
+  `keelhaul lookup` report that. The form without the option keeps its values, since the API's shapes are fixed. To be sure that
+  a leg never lands, its sender uses its nonce. See [replacing-by-nonce.md](../replacing-by-nonce.md).

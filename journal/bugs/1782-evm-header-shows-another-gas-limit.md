@@ -1,9 +1,7 @@
 # 1782. An EVM chain's blocks do not show the gas limit that `set-chain` has set
 
-- **State:** open
+- **State:** limit
 - **Found by:** an independent check
-- **Kind:** wrong answer
-- **Known issue:** An EVM chain's headers show a constant gas limit.
 - **How it showed:** After a change to 20 million, the named block and the next showed 2 billion.
 - **Cause:** Every header has that limit, so that no block is over half full, and the base fee stays.
 - **Fix:** None was kept. [A patch](../true-header-gas-limit.patch) puts the chain's limit into its headers, and was run
@@ -13,5 +11,6 @@
   answer would give a header that does not match its hash. A modified geth, or a limit that moves in steps with a base
   fee that varies, is left to try.
 - **Cost:** none
-- **Test:** `TestAHeaderShowsTheGasThatItsBlockSells` is expected to fail.
-- **Still open:** An EVM chain's headers always show a gas limit of 2 billion. `keelhaul_network` gives what a block sells.
+- **Test:** `TestAHeadersGasLimitDoesNotFollowTheGasThatItsBlockSells`.
+- **Limit:** It lies in geth, which takes no header whose limit differs by a 1024th from its parent's, and raises the base fee after a
+  block that is over half full. `keelhaul_network` gives what a block sells.

@@ -6,4 +6,4 @@
 - **Cause:** A filter whose gateway changes must reach all nodes, and the old node's "no such method" counted as a failure.
 - **Fix:** An old node does not count, since it keeps no copy that could fall behind.
 - **Cost:** None.
-- **Test:** `TestAFilterChangesGatewaysBesideANodeOfRelease4`
+- **Test:** None any more. Release 6 deleted that code with the support for nodes and rules of release 4 and before.

@@ -6,4 +6,4 @@
 - **Cause:** The gateway waited for an upgraded node to read the filter, even if the chain had none.
 - **Fix:** If all nodes are of release 4, the poll gets "filter not found", as after any restart in that release.
 - **Cost:** The client must make a new filter, and read the blocks in between by number.
-- **Test:** `TestAFilterEndsWhenItsWholeChainGoesBackToRelease4`
+- **Test:** None any more. Release 6 deleted that code with the support for nodes and rules of release 4 and before.

@@ -8,5 +8,4 @@
 - **Fix:** That call and `eth_uninstallFilter` are never repeated (`jsonrpc.WithoutRepeats`). The client gets
   an error (see bug 424), and so knows that it may have missed blocks, as after a lost answer from an Ethereum node.
 - **Cost:** These two calls can fail when a burst evicts their new connection.
-- **Test:** `TestAFilterPollWhoseAnswerIsLostIsNotRepeated`, which fails without the fix. The tester's script now
-  passes.
+- **Test:** `TestAFilterGivesEachBlockOnceThroughAFault`. The first test, of a relayed poll, went with the nodes of release 4.

@@ -9,4 +9,4 @@
 - **Fix:** In both places, `eth_getFilterChanges` and `eth_uninstallFilter` get `outcome_unknown`, at a gateway and at
   a chain.
 - **Cost:** none
-- **Test:** `TestAFilterPollThatHasRunIsNotRefusedForItsClientsMemory`, which fails without either part of the fix.
+- **Test:** `TestAnUnrepeatableCallThatHasRunIsNotRefusedForLackOfRoom`. The test of a relayed poll went with the nodes of release 4.

@@ -27,14 +27,14 @@ The command removes the last three from a bug that is no longer open.
 | 3 | [With five settlement members, a queued truncation can remove bytes that the record points at](003-queued-truncation-removes-record.md) | fixed |
 | 4 | [A chain acknowledges legs before they are durable, and may seal without them](004-chain-seals-without-acknowledged-legs.md) | fixed |
 | 5 | [Clients can accept a retired key's receipt that nobody can claim](005-retired-key-unclaimable.md) | fixed |
-| 6 | [A request is refused, and is executed all the same](006-refused-and-executed.md) | partly fixed |
+| 6 | [A request is refused, and is executed all the same](006-refused-and-executed.md) | limit |
 | 7 | [`eth_sendBundle` promises a later block than `blockNumber` or `maxTimestamp` allows](007-bundle-gets-later-block.md) | fixed |
 | 8 | [A settlement member reports ready while far behind](008-member-ready-while-behind.md) | fixed |
 | 9 | [A node whose disk corrupts data still reports ready](009-corrupt-node-reports-ready.md) | fixed |
 | 10 | [Impossible void positions, or impossible Raft messages, crash the sequencers](010-unchecked-peer-messages.md) | fixed |
 | 11 | [The TypeScript client's two ways of sending do not share nonces](011-typescript-nonces-not-shared.md) | fixed |
 | 12 | [Ethereum reads that are wrong or fail](012-ethereum-reads.md) | fixed |
-| 13 | [A wallet waits for ever after its promise broke](013-wallet-waits-after-broken-promise.md) | partly fixed |
+| 13 | [A wallet waits for ever after its promise broke](013-wallet-waits-after-broken-promise.md) | limit |
 | 14 | [Small wrong answers](014-small-wrong-answers.md) | fixed |
 | 15 | [Losing the leader while a follower is behind breaks promises, and can take over 3 s](015-leader-lost-while-follower-behind.md) | partly fixed |
 | 16 | [Losing the leader just after a disk stall breaks promises](016-leader-lost-just-after-a-stall.md) | fixed |
@@ -634,7 +634,7 @@ The command removes the last three from a bug that is no longer open.
 | 1330 | [A chain that was cut off from settlement answered `latest` without a final payment](1330-latest-is-older-than-the-final-block.md) | fixed |
 | 1331 | [A look-up went final, null, final while an oracle restarted](1331-look-up-null-while-the-archive-is-away.md) | fixed |
 | 1332 | [A successor gave null for inherited promises](1332-successor-denies-inherited-promises.md) | fixed |
-| 1333 | [A request for the next block only was executed in a later one](1333-a-request-for-the-next-block-only-was.md) | partly fixed |
+| 1333 | [A request for the next block only was executed in a later one](1333-a-request-for-the-next-block-only-was.md) | limit |
 | 1334 | [A waiting request with a first block lost its last](1334-a-waiting-request-with-a-first-block-lost.md) | fixed |
 | 1335 | [In the SDK, a second `outcome_unknown` had no `options`](1335-second-unknown-loses-options.md) | fixed |
 | 1336 | [`eth_sendBundle` ignored `revertingTxHashes` on an EVM chain](1336-bundle-that-permits-no-revert.md) | fixed |
@@ -746,7 +746,7 @@ The command removes the last three from a bug that is no longer open.
 | 1510 | [A promise that an override had lost looked like none](1510-lost-promise-reads-null.md) | fixed |
 | 1511 | [`pending` counted a leg that its chain had lost](1511-pending-nonce-counts-a-lost-leg.md) | fixed |
 | 1512 | [A repair takes one member's verdicts on trust](1512-a-repair-takes-one-members-verdicts-on-trust.md) | partly fixed |
-| 1513 | [Small departures from Ethereum's nodes](1513-small-departures-from-ethereum.md) | partly fixed |
+| 1513 | [Small departures from Ethereum's nodes](1513-small-departures-from-ethereum.md) | limit |
 | 1514 | [The audit passed over a chain that did not add up its accounts](1514-audit-passes-over-a-chain.md) | fixed |
 | 1515 | [Full disks stopped all members at once, with promises open](1515-full-disks-stopped-all-members.md) | fixed |
 | 1516 | [Some stores grow without bound](1516-some-stores-grow-without-bound.md) | open |
@@ -769,7 +769,7 @@ The command removes the last three from a bug that is no longer open.
 | 1559 | [A promise that was pruned looked like none](1559-pruned-promise-reads-null.md) | fixed |
 | 1562 | [`keelhaul send` left its bundles unbound](1562-send-leaves-bundles-unbound.md) | fixed |
 | 1563 | [The sequencers take an EVM chain's credits on trust](1563-evm-credits-are-taken-on-trust.md) | open |
-| 1565 | [A promise is broken and paid, and its transaction lands afterwards](1565-broken-promise-may-still-land.md) | partly fixed |
+| 1565 | [A promise is broken and paid, and its transaction lands afterwards](1565-broken-promise-may-still-land.md) | fixed |
 | 1568 | [A receipt could not be fetched again while its signer was down](1568-receipt-needs-its-signer.md) | fixed |
 | 1569 | [A successor forgot pauses and `finish-upgrade`](1569-successor-forgets-pauses-and-the-release.md) | fixed |
 | 1570 | [`pending` ignored promises on an EVM chain, and cannot always be spent on a slow one](1570-pending-credit-on-a-slow-chain.md) | partly fixed |
@@ -784,7 +784,7 @@ The command removes the last three from a bug that is no longer open.
 | 1584 | [A look-up is `unavailable` in a stall or in overload](1584-look-up-needs-the-leaders-log.md) | partly fixed |
 | 1586 | [G11 excused a wrong `pending` while the leader did not hear the chain](1586-pending-needs-the-leader-to-hear-the-chain.md) | fixed |
 | 1588 | [Chains that lie can keep restarted sequencers down](1588-lying-chains-keep-sequencers-down.md) | partly fixed |
-| 1589 | [A waiting request can be admitted after its client has left](1589-a-waiting-request-can-be-admitted-after-its.md) | open |
+| 1589 | [A waiting request can be admitted after its client has left](1589-a-waiting-request-can-be-admitted-after-its.md) | fixed |
 | 1590 | [Sixteen accounts could keep everybody's partial payouts out](1590-others-block-partial-payouts.md) | fixed |
 | 1591 | [Busy addresses keep newcomers out of a full gateway](1591-busy-addresses-keep-newcomers-out-of-a-full.md) | partly fixed |
 | 1593 | [After a long split of a chain's two nodes, the judge passed any missed leg](1593-after-a-long-split-of-a-chains-two.md) | fixed |
@@ -844,7 +844,7 @@ The command removes the last three from a bug that is no longer open.
 | 1775 | [After going back to release 4 and forward again, pruned blocks count as lost](1775-going-back-made-pruned-blocks-missing.md) | fixed |
 | 1780 | [While geth was paused, calls were told that their execution took too long](1780-paused-geth-blames-the-call.md) | fixed |
 | 1781 | [After a fault, a filter silently repeated blocks at another gateway](1781-filter-repeats-at-another-gateway.md) | fixed |
-| 1782 | [An EVM chain's blocks do not show the gas limit that `set-chain` has set](1782-evm-header-shows-another-gas-limit.md) | open |
+| 1782 | [An EVM chain's blocks do not show the gas limit that `set-chain` has set](1782-evm-header-shows-another-gas-limit.md) | limit |
 | 1790 | [remove-chain destroyed more ether than --abandon allowed](1790-removechain-destroyed-more-ether-than-abandon-allowed.md) | fixed |
 | 1791 | [After an outage, two equal payouts were confirmed and one was made](1791-after-an-outage-two-equal-payouts-were-confirmed.md) | fixed |
 | 1792 | [A revoked API key made a paid repeat read as refused](1792-a-revoked-api-key-made-a-paid-repeat.md) | fixed |
@@ -900,7 +900,7 @@ The command removes the last three from a bug that is no longer open.
 | 1887 | [One advance made a successor destroy a removed chain's balances, or a deposit](1887-an-advance-destroys-balances-and-deposits.md) | fixed |
 | 1900 | [The wait for a payout takes an equal payout of another call for its own](1900-wait-takes-another-calls-payout.md) | fixed |
 | 1901 | [A repeat with its tag denies a payout that a repeat without the tag has made](1901-tagged-repeat-denies-an-untagged-one.md) | fixed |
-| 1902 | [A request whose promise an override has lost gets `expired`](1902-expired-after-an-override.md) | partly fixed |
+| 1902 | [A request whose promise an override has lost gets `expired`](1902-expired-after-an-override.md) | fixed |
 | 1903 | [An old payment on a removed chain reads as null](1903-removed-chains-payment-reads-null.md) | fixed |
 | 1904 | [A leg that does not fit the open block waits for its quoted block until it has expired](1904-spilled-leg-waits-beyond-its-expiry.md) | fixed |
 | 1905 | [In a browser, the SDK reports payments as refused that are made](1905-browser-resend-reads-as-refused.md) | fixed |
@@ -908,7 +908,7 @@ The command removes the last three from a bug that is no longer open.
 | 1907 | [In a partition, an EVM chain's pending balance omits a promised payment](1907-evm-pending-balance-omits-a-promise.md) | fixed |
 | 1908 | [While its chain is down, a bound leg whose nonce is spent gets `bundle_required`](1908-spent-nonce-gets-bundle-required.md) | fixed |
 | 1909 | [A new stream of receipts that is slow to start ends with `pruned`, or stalls](1909-new-stream-ends-pruned.md) | fixed |
-| 1910 | [After a power cut, `keelhaul_slots` gives the `finalBlock` 0](1910-slots-say-final-block-zero.md) | partly fixed |
+| 1910 | [After a power cut, `keelhaul_slots` gives the `finalBlock` 0](1910-slots-say-final-block-zero.md) | fixed |
 | 1920 | [Redirects, handshakes and malformed requests cost nothing](1920-redirects-handshakes-and-malformed-requests-cost-nothing.md) | fixed |
 | 1921 | [A poll of an EVM chain's logs has no bound in bytes](1921-a-poll-of-an-evm-chains-logs-has.md) | fixed |
 | 1922 | [Large batches that wait take all of a client's turns](1922-large-batches-that-wait-take-all-of-a.md) | partly fixed |
@@ -970,7 +970,7 @@ The command removes the last three from a bug that is no longer open.
 | 2122 | [A subscription to receipts took its client's rate for events](2122-a-subscription-to-receipts-took-its-clients-rate.md) | fixed |
 | 2123 | [A payout was called not made if its tag had been through JSON](2123-a-payout-was-called-not-made-if-its.md) | fixed |
 | 2124 | [A wallet that pads its gas got one promise in each slot](2124-a-wallet-that-pads-its-gas-got-one.md) | fixed |
-| 2125 | [Without an oracle, a late request stops its sender for 10 s](2125-without-an-oracle-a-late-request-stops-its.md) | partly fixed |
+| 2125 | [Without an oracle, a late request stops its sender for 10 s](2125-without-an-oracle-a-late-request-stops-its.md) | limit |
 | 2126 | [An estimate that waits gets its wallet's next transaction refused](2126-an-estimate-that-waits-gets-its-wallets-next.md) | open |
 | 2127 | [Small points in which the manual was untrue or silent](2127-small-points-in-which-the-manual-was-untrue.md) | fixed |
 | 2140 | [A successor owed a penalty again that it had prepaid](2140-repeated-penalty-becomes-a-debt.md) | fixed |
@@ -988,9 +988,9 @@ The command removes the last three from a bug that is no longer open.
 | 2153 | [A finished withdrawal counts twice in a successor if the operator has paid it on](2153-withdrawal-paid-on-counts-twice.md) | open |
 | 2154 | [A successor returns a balance that was paid out, if lost balances settled that payout](2154-late-balance-repeats-a-settled-payout.md) | open |
 | 2160 | [A clock that is set back made an old proof count as new](2160-a-clock-that-is-set-back-made-an.md) | fixed |
-| 2161 | [Slow chains got expired requests executed](2161-slow-chains-got-expired-requests-executed.md) | partly fixed |
+| 2161 | [Slow chains got expired requests executed](2161-slow-chains-got-expired-requests-executed.md) | fixed |
 | 2162 | [A fast chain made a stage go back](2162-a-fast-chain-made-a-stage-go-back.md) | fixed |
-| 2163 | [The expected nonce left out promises without a leader](2163-the-expected-nonce-left-out-promises-without-a.md) | partly fixed |
+| 2163 | [The expected nonce left out promises without a leader](2163-the-expected-nonce-left-out-promises-without-a.md) | fixed |
 | 2164 | [An override failed during an upgrade](2164-an-override-failed-during-an-upgrade.md) | fixed |
 | 2165 | [An old machine of release 4 stops its successor](2165-an-old-machine-of-release-4-stops-its.md) | fixed |
 | 2166 | [The old process of a moved chain never stops](2166-the-old-process-of-a-moved-chain-never.md) | open |

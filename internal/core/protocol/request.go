@@ -58,6 +58,8 @@ type Request struct {
 	Blocks []BlockRange
 	// ExpiresAtMs is the Unix time after which no copy of the request is admitted, or 0 for no limit.
 	ExpiresAtMs uint64
+	// GatewayLeadMs is by how much the gateway's clock was ahead of the leader's. It comes only with ExpiresAtMs.
+	GatewayLeadMs uint64
 	// TakesLess means that the request accepts a lower penalty than its fees buy, if no more is on sale.
 	TakesLess bool
 	// Renews is for a request with AnySalt. If its promise has broken, it asks for a new one, with the hash of the
@@ -125,6 +127,7 @@ const (
 	flagCover   // Penalty and Beneficiary follow
 	flagArrival // ClosedUntilMs follows
 	flagTakesAnyPenalty
+	flagLead // GatewayLeadMs follows
 	allFlags = 1<<iota - 1
 )
 
@@ -140,7 +143,8 @@ func appendOptions(b []byte, r *Request) []byte {
 	hasLimits := r.ExpiresAtMs != 0 || len(r.Blocks) > 0
 	b = wire.AppendUint(b, flagIf(r.AnySalt, flagAnySalt)|flagIf(r.TakesLess, flagTakesLess)|flagIf(r.Renews, flagRenews)|
 		flagIf(r.MayWait, flagMayWait)|flagIf(r.MayWaitForGap, flagMayWaitForGap)|flagIf(hasLimits, flagLimits)|
-		flagIf(r.namesCover(), flagCover)|flagIf(r.ClosedUntilMs != 0, flagArrival)|flagIf(r.TakesAnyPenalty, flagTakesAnyPenalty))
+		flagIf(r.NamesCover(), flagCover)|flagIf(r.ClosedUntilMs != 0, flagArrival)|flagIf(r.TakesAnyPenalty, flagTakesAnyPenalty)|
+		flagIf(r.GatewayLeadMs != 0, flagLead))
 	if r.MayWait {
 		b = wire.AppendUint(wire.AppendUint(b, uint64(r.Client)), r.Connection)
 	}
@@ -150,11 +154,14 @@ func appendOptions(b []byte, r *Request) []byte {
 			b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, blocks.ChainID), uint64(blocks.Min)), uint64(blocks.Max))
 		}
 	}
-	if r.namesCover() {
+	if r.NamesCover() {
 		b = append(wire.AppendAmount(b, &r.Penalty), r.Beneficiary[:]...)
 	}
 	if r.ClosedUntilMs != 0 {
 		b = wire.AppendUint(b, r.ClosedUntilMs)
+	}
+	if r.GatewayLeadMs != 0 {
+		b = wire.AppendUint(b, r.GatewayLeadMs)
 	}
 	return b
 }
@@ -178,20 +185,25 @@ func readOptions(in *wire.Reader, r *Request) {
 	}
 	if flags&flagCover != 0 {
 		r.Penalty, r.Beneficiary = in.Amount(), in.Address()
-		if !r.namesCover() { // NeedsRelease3 would miss such a request.
+		if !r.NamesCover() { // A request has only one encoding.
 			in.Fail()
 		}
 	}
 	r.TakesAnyPenalty = flags&flagTakesAnyPenalty != 0
 	if flags&flagArrival != 0 {
-		if r.ClosedUntilMs = in.UpTo(math.MaxInt64); r.ClosedUntilMs == 0 { // NeedsRelease5 would miss such a request.
+		if r.ClosedUntilMs = in.UpTo(math.MaxInt64); r.ClosedUntilMs == 0 {
+			in.Fail()
+		}
+	}
+	if flags&flagLead != 0 {
+		if r.GatewayLeadMs = in.Uint(); r.GatewayLeadMs == 0 { // NeedsRelease6 would miss such a request.
 			in.Fail()
 		}
 	}
 }
 
-// NeedsRelease5 reports whether a replica of an earlier release cannot read the request.
-func (r *Request) NeedsRelease5() bool { return r.ClosedUntilMs != 0 || r.TakesAnyPenalty }
+// NeedsRelease6 reports whether a replica of release 5 cannot read the request.
+func (r *Request) NeedsRelease6() bool { return r.GatewayLeadMs != 0 }
 
 // An Origin is a request's place among all that one gateway process has forwarded.
 type Origin struct {

@@ -8,6 +8,14 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// ClockToleranceMs is the lead up to which one clock counts as agreeing with another.
+const ClockToleranceMs = 20
+
+// ExpiryAtLeaderMs returns the time on the leader's clock at which that clock or the gateway's reaches ExpiresAtMs.
+func (r *Request) ExpiryAtLeaderMs() uint64 {
+	return r.ExpiresAtMs - min(r.GatewayLeadMs, r.ExpiresAtMs)
+}
+
 // EndOfLimits returns a time after which no copy of the request is admitted, or math.MaxUint64 if it has no limits.
 func (r *Request) EndOfLimits(g *genesis.Genesis) uint64 {
 	endMs := min(cmp.Or(min(r.ExpiresAtMs, math.MaxInt64), math.MaxUint64), sealOfLast(g, r.Txs[0].ChainID, r.LastBlock))

@@ -41,12 +41,13 @@ type Heartbeat struct {
 	WantsCopies bool `pb:"90"`
 	// NextSequence is that of the sender's book, or 0 if the sender cannot serve a SequencedTransfer.
 	NextSequence promise.Sequence `pb:"115"`
-	// TakesTerms says that the sender's book takes the requests that Request.NeedsRelease3 describes.
-	TakesTerms bool `pb:"110"`
-	// HasRelease5 says the same of Request.NeedsRelease5.
+	// TakesTerms and HasRelease5 say that the sender's book has the rules of release 3, and those of release 5.
+	TakesTerms  bool `pb:"110"`
 	HasRelease5 bool `pb:"180"`
 	// NeedsUpgrade says that the sender's book admits nothing, because its rules are older than those of release 5.
 	NeedsUpgrade bool `pb:"330"`
+	// HasRelease6 says that the sender's book takes the requests that Request.NeedsRelease6 describes.
+	HasRelease6 bool `pb:"320"`
 	// LogEnd is the last entry on the sender's disk, committed or not. If the disk has none, it is the last of its log.
 	LogEnd Basis `pb:"210"`
 	// Applied is the last entry that the sender has applied. It is zero if the sender sets no Answer.Basis.
@@ -82,6 +83,8 @@ type OpenSlot struct {
 	Restarting        bool                `pb:"40"` // the chain should soon be back, so gateways hold its requests
 	// FinalBlock is the chain's last block whose credits the book counts.
 	FinalBlock promise.BlockNumber `pb:"105"`
+	// LastLostBlock is the last block for which a log before an override may have made promises, or 0.
+	LastLostBlock promise.BlockNumber `pb:"320"`
 }
 
 // Submit carries one frame of requests. Within a session, the leader accepts frames only in the order 0, 1, 2 and so
@@ -155,7 +158,8 @@ type Outcome struct {
 	// Nonces comes with the refusal of a request for a promise.
 	Nonces Nonces `pb:"170"`
 	// MayHaveBroken and OverriddenAtMs come with refusal.Expired, and with a look-up that finds no receipt. The first says
-	// that a promise from before Request.NearItsEndMs may have broken. The second is the time of the last override, or 0.
+	// that a promise from before Request.NearItsEndMs may have broken. The second is the time of the last override, or 0
+	// if no lost log can have promised the request.
 	MayHaveBroken  bool   `pb:"185"`
 	OverriddenAtMs uint64 `pb:"186"`
 	// NeverPromised comes with refusal.Expired if the book rules out even a promise that has broken.

@@ -33,19 +33,8 @@ type QuotedLeg struct {
 // Payee returns the beneficiary of the request's promise.
 func (r *Request) Payee() common.Address { return cmp.Or(r.Beneficiary, r.Txs[0].From) }
 
-func (r *Request) namesCover() bool { return !r.Penalty.IsZero() || r.Beneficiary != common.Address{} }
-
-// NeedsRelease3 reports whether the request needs the rules of release 3.
-func (r *Request) NeedsRelease3() bool { return r.Kind == KindQuote || r.namesCover() }
-
-// CheckConsent returns the refusal of a request to which a sender has not consented, or nil.
-func (r *Request) CheckConsent() error {
-	checked := []Request{*r}
-	if checkConsent(checked); checked[0].Objection != refusal.None {
-		return checked[0].Objection.Because("see leg %d", checked[0].ObjectingLeg)
-	}
-	return nil
-}
+// NamesCover reports whether the request names its penalty or its beneficiary.
+func (r *Request) NamesCover() bool { return !r.Penalty.IsZero() || r.Beneficiary != common.Address{} }
 
 // checkConsent sets Objection in each request. It hashes only the requests that have a bound leg, and those together.
 func checkConsent(requests []Request) {

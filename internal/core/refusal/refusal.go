@@ -82,6 +82,8 @@ type Error struct {
 	ChainID       uint64 // set with the two nonce reasons and with Underpriced
 	ExpectedNonce uint64 // set with the two nonce reasons
 	MinGasPrice   uint64 // set with Underpriced: the price in wei that would have admitted the request
+	// NonceUnknown is set with NonceTooLow in place of ExpectedNonce, if no node could say which nonce is next.
+	NonceUnknown bool
 	// LimitsPassed is set with Unavailable or Pruned if the reason would be Expired, but for a promise that may have broken.
 	LimitsPassed bool
 }

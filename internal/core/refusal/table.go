@@ -75,8 +75,8 @@ var reasons = [Count]struct {
 	},
 	NonceTooLow: {
 		"nonce_too_low", WrongState,
-		"that nonce is spent or promised, or an earlier leg of the request has it; if you sent this transaction before, look it up on its chain, since it may have the nonce itself; a new transaction needs expectedNonce",
-		"The nonce is spent or promised, or an earlier leg of the request has it. A nonce that a final block has used gets this reason even if others apply, such as `chain_lagging`. The error has `data.chainId` and `data.expectedNonce`.",
+		"that nonce is spent or promised, or an earlier leg of the request has it; if you sent this transaction before, look it up on its chain, since it may have the nonce itself; a new transaction needs expectedNonce, or else the pending nonce",
+		"The nonce is spent or promised, or an earlier leg of the request has it. A nonce that a final block has used gets this reason even if others apply, such as `chain_lagging`. The error has `data.chainId` and, unless the nodes that know it are away, `data.expectedNonce`.",
 	},
 	NonceTooHigh: {
 		"nonce_too_high", WrongState,
@@ -162,7 +162,7 @@ var reasons = [Count]struct {
 		"unsupported", WrongRequest,
 		"this chain runs no contracts; send a transaction that has a recipient",
 		"The call needs an [EVM](evm.md), such as to create a contract, pays the [deposit vault](money.md#collateral) " +
-			"unannounced, pays [an address that nobody has](money.md#the-sum-of-all-ether), or is a payout or a deposit before release 3.",
+			"unannounced, or pays [an address that nobody has](money.md#the-sum-of-all-ether).",
 	},
 	AlreadyKnown: {
 		"already_known", WrongState,

@@ -41,7 +41,6 @@ func (c *chainNodes) call(ctx context.Context, isWholeBlock bool, result any, me
 
 // A nodeAnswer is the outcome of a call at one node.
 type nodeAnswer struct {
-	url    string
 	result json.RawMessage
 	err    error
 }
@@ -54,7 +53,7 @@ func (c *chainNodes) callEach(ctx context.Context, method string, params ...any)
 		go func() {
 			task := fairqueue.Of(ctx).Fork()
 			defer task.End()
-			a := nodeAnswer{url: url}
+			var a nodeAnswer
 			a.err = jsonrpc.Call(fairqueue.With(ctx, task), url, &a.result, method, params...)
 			answers <- a
 		}()
@@ -72,9 +71,3 @@ func (c *chainNodes) callEach(ctx context.Context, method string, params ...any)
 
 // isStopped reports whether a call has failed because no process listens at the node's address.
 func isStopped(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }
-
-// lacksMethod reports whether a call has failed because the node is of the release before.
-func lacksMethod(err error) bool {
-	answer, isAnswer := errors.AsType[*jsonrpc.Error](err)
-	return isAnswer && answer.Code == jsonrpc.CodeNoMethod
-}

@@ -28,7 +28,7 @@ type Endpoints struct {
 func NewEndpoints(net *config.Network, backend Backend) *Endpoints {
 	all := &Endpoints{net: net, backend: backend}
 	all.running, all.stop = context.WithCancel(context.Background())
-	all.Resolver = resolver.New(net, backend, func(chain int) resolver.Nodes { return all.of(chain) })
+	all.Resolver = resolver.New(net, backend, all.Nodes)
 	return all
 }
 
@@ -45,6 +45,9 @@ func (all *Endpoints) of(chain int) *endpoint {
 	}
 	return known.(*endpoint)
 }
+
+// Nodes returns the nodes of the chain with that index.
+func (all *Endpoints) Nodes(chain int) resolver.Nodes { return all.of(chain) }
 
 // Server returns the handler for /chain/NAME of the chain with that index.
 func (all *Endpoints) Server(chain int) *jsonrpc.Server { return all.of(chain).server() }

@@ -163,7 +163,7 @@ func (w *fakeNetwork) Promise(_ context.Context, r *protocol.Request, reply func
 // isLatestPayment knows the last promise whose block has been pruned.
 func (w *fakeNetwork) isLatestPayment(_ context.Context, p jsonrpc.Params) (any, error) {
 	var hash common.Hash
-	err := p.Bind(new(common.Address), &hash)
+	err := p.Bind(new(common.Address), &hash, new(hexutil.Uint64))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, p := range slices.Backward(w.promises) {
@@ -573,22 +573,6 @@ func TestSyncReturnsTheReceiptToAClientThatClosedItsSendingSide(t *testing.T) {
 	if response, err := io.ReadAll(conn); !bytes.Contains(response, []byte("keelhaulReceipt")) {
 		t.Errorf("got %s, %v", response, err)
 	}
-}
-
-func TestAWalletThatPollsLearnsThatItsPromiseBroke(t *testing.T) {
-	w := newFakeNetwork(t)
-	w.send(1)
-	w.breakAll()
-	w.change(func() { w.landing = 2 })
-	knownbug.Expect(t, 13, func() error {
-		var landed map[string]any
-		hash := crypto.Keccak256Hash(sign(w.chainID, 0, 21_000))
-		err := jsonrpc.Call(t.Context(), w.url, &landed, "eth_getTransactionReceipt", hash)
-		if err != nil || landed != nil {
-			return nil
-		}
-		return errors.New("the transaction will never land, and its receipt is null as if it still might")
-	})
 }
 
 func TestViemDoesNotTakeARepeatForASpentNonce(t *testing.T) {

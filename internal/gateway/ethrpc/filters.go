@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
@@ -39,8 +38,8 @@ var errMayRepeat = &refusal.Error{Reason: refusal.OutcomeUnknown, OmitsAdvice: t
 func (e *endpoint) filterMethods() jsonrpc.Methods {
 	methods := jsonrpc.Methods{
 		"eth_getFilterChanges": e.filterChanges,
-		"eth_getFilterLogs":    e.ofFilter("eth_getFilterLogs", e.filterLogs),
-		"eth_uninstallFilter":  e.patiently(e.ofFilter("eth_uninstallFilter", e.uninstallFilter)),
+		"eth_getFilterLogs":    e.ofFilter(e.filterLogs),
+		"eth_uninstallFilter":  e.patiently(e.ofFilter(e.uninstallFilter)),
 	}
 	for _, name := range []string{"eth_newFilter", "eth_newBlockFilter", "eth_newPendingTransactionFilter"} {
 		methods[name] = e.patiently(func(ctx context.Context, p jsonrpc.Params) (any, error) { return e.newFilter(ctx, name, p) })
@@ -54,30 +53,24 @@ func (e *endpoint) newFilter(ctx context.Context, method string, p jsonrpc.Param
 		return "", err
 	}
 	f, err := e.findFilter(ctx, id)
-	if f.Filter != nil {
-		e.filters.Replace(id, f.At(f.Next, e.holder))
-		e.spreadFilter(ctx, id, false)
-	} else if f.oldNodes == nil {
+	if f.Filter == nil {
 		return "", cmp.Or(err, e.errSilent())
 	}
+	e.filters.Replace(id, f.At(f.Next, e.holder))
+	e.spreadFilter(ctx, id, false)
 	return id, nil
 }
 
 // ofFilter returns a method whose one parameter is a filter's ID. answer also runs if there is no such filter.
-func (e *endpoint) ofFilter(name string, answer func(ctx context.Context, id string, f foundFilter) (any, error)) jsonrpc.Method {
+func (e *endpoint) ofFilter(answer func(ctx context.Context, id string, f foundFilter) (any, error)) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		var id string
 		if err := p.Bind(&id); err != nil {
 			return nil, err
 		}
 		f, err := e.findFilter(ctx, id)
-		if err == nil && f.Filter == nil && f.oldNodes == nil && e.awaitRestore(ctx) {
+		if err == nil && f.Filter == nil && e.awaitRestore(ctx) {
 			f, err = e.findFilter(ctx, id)
-		}
-		for i := 0; f.Filter == nil && i < len(f.oldNodes); i++ {
-			if result, err := e.askOldNode(ctx, f.oldNodes[i], name, id); err != jsonrpc.ErrNoFilter {
-				return result, err
-			}
 		}
 		switch {
 		case f.Filter != nil && f.Removed:
@@ -99,15 +92,12 @@ func (e *endpoint) filterChanges(call context.Context, p jsonrpc.Params) (any, e
 	if unread > 0 {
 		jsonrpc.AwaitHangUp(call)
 	}
-	attempt := e.ofFilter("eth_getFilterChanges", func(ctx context.Context, id string, f foundFilter) (any, error) {
-		if noNodeCanReadIt := len(f.oldNodes) == len(e.nodes.urls()); f.Filter == nil || noNodeCanReadIt {
+	attempt := e.ofFilter(func(ctx context.Context, id string, f foundFilter) (any, error) {
+		if f.Filter == nil {
 			return nil, jsonrpc.ErrNoFilter
 		}
 		var changes api.FilterChanges
 		err := e.read(ctx, callTimeout, &changes, "keelhaul_readFilter", f.Filter)
-		if lacksMethod(err) { // Only the chain's other node is upgraded.
-			return nil, e.errSilent()
-		}
 		if isLate() {
 			if !e.spreadFilter(ctx, id, false) { // An earlier attempt may have left a node the version after these changes.
 				return nil, e.errSilent()
@@ -171,13 +161,9 @@ func (e *endpoint) uninstallFilter(ctx context.Context, id string, f foundFilter
 }
 
 // spreadFilter gives the chain's nodes the gateway's copy of a filter, and reports whether one has taken it, or all.
-// A node of release 4 does not count, since it keeps no copy that could fall behind.
 func (e *endpoint) spreadFilter(ctx context.Context, id string, needsAll bool) bool {
 	taken, failed := 0, 0
 	e.mergeAtNodes(ctx, copyTimeout, id, e.filters.Merge(id, nil), func(a nodeAnswer) time.Duration {
-		if lacksMethod(a.err) {
-			return copyTimeout
-		}
 		if a.err != nil {
 			failed++
 		} else if taken++; !needsAll {
@@ -190,9 +176,8 @@ func (e *endpoint) spreadFilter(ctx context.Context, id string, needsAll bool) b
 
 // A foundFilter is the newest copy of a filter that a gateway can find.
 type foundFilter struct {
-	*api.Filter          // nil if there is none
-	isNewest    bool     // whether no other gateway can have gone further
-	oldNodes    []string // the URLs of the nodes of release 4
+	*api.Filter      // nil if there is none
+	isNewest    bool // whether no other gateway can have gone further
 }
 
 // findFilter asks the chain's nodes for their copies of a filter. It fails if none answers, or if the only copy may be at a
@@ -204,9 +189,6 @@ func (e *endpoint) findFilter(ctx context.Context, id string) (f foundFilter, er
 	e.mergeAtNodes(ctx, callTimeout, id, nil, func(a nodeAnswer) time.Duration {
 		var theirs *api.Filter
 		switch {
-		case lacksMethod(a.err):
-			answered, f.oldNodes = true, append(f.oldNodes, a.url)
-			return callTimeout
 		case cmp.Or(a.err, json.Unmarshal(a.result, &theirs)) == nil:
 			answered, f.Filter = true, e.filters.Merge(id, theirs)
 		case !isStopped(a.err):
@@ -241,20 +223,4 @@ func (e *endpoint) mergeAtNodes(ctx context.Context, timeout time.Duration, id s
 		}
 		return nil
 	})
-}
-
-// askOldNode relays a call about a filter to a node of release 4, which has the only copy, and moves it on as it answers.
-func (e *endpoint) askOldNode(ctx context.Context, url, method, id string) (result jsonrpc.Encoded, err error) {
-	ctx, cancel := context.WithTimeout(jsonrpc.WithoutRepeats(ctx), callTimeout)
-	defer cancel()
-	err = e.reads.DoInTime(ctx, func() error { return jsonrpc.Call(ctx, url, &result, method, id) })
-	refused, answered := errors.AsType[*jsonrpc.Error](err)
-	switch {
-	case string(result) == "false", answered && refused.Message == jsonrpc.ErrNoFilter.Message:
-		return nil, jsonrpc.ErrNoFilter
-	case err != nil && !answered:
-		return nil, refusal.OutcomeUnknown.Because("no answer has come from the node of %s, but it may have run the "+
-			"call, so a filter may skip blocks; read those by number", e.name)
-	}
-	return result, err
 }

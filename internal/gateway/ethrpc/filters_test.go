@@ -36,7 +36,6 @@ type filterNode struct {
 	*httptest.Server
 	filters  atomic.Pointer[api.FilterTable]
 	isSilent atomic.Bool
-	isOld    atomic.Bool // whether it runs release 4
 	// pause is for how long the node falls silent as it takes the next copy.
 	pause atomic.Int64
 	// outage is how many more reads of a filter the node refuses.
@@ -101,13 +100,9 @@ func (r *filterRig) methodsOf(n *filterNode) jsonrpc.Methods {
 				<-ctx.Done()
 				return nil, refusal.Unavailable
 			}
-			if n.isOld.Load() {
-				return nil, &jsonrpc.Error{Code: jsonrpc.CodeNoMethod}
-			}
 			return method(ctx, p)
 		}
 	}
-	methods["eth_getFilterChanges"] = func(context.Context, jsonrpc.Params) (any, error) { return nil, jsonrpc.ErrNoFilter }
 	return methods
 }
 
@@ -260,29 +255,6 @@ func TestAPollWhoseClientHasLeftDuringAStallTakesNoChanges(t *testing.T) {
 		t.Fatal(sent, closed, read)
 	}
 	r.wantChanges(gateway, "[1]")
-}
-
-func TestAFilterChangesGatewaysBesideANodeOfRelease4(t *testing.T) {
-	t.Parallel()
-	for node := range 2 {
-		r, first := newFilterRig(t)
-		r.nodes[node].isOld.Store(true)
-		r.makeFilter(first)
-		r.wantNextBlock(r.newGateway())
-		r.wantNextBlock(first)
-	}
-}
-
-func TestAFilterEndsWhenItsWholeChainGoesBackToRelease4(t *testing.T) {
-	t.Parallel()
-	r, gateway := newFilterRig(t)
-	r.nodes[0].isOld.Store(true)
-	r.nodes[1].isOld.Store(true)
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	if err := jsonrpc.Call(ctx, gateway, nil, "eth_getFilterChanges", r.id); !errors.Is(err, refusal.Malformed) {
-		t.Errorf("the poll gave %v", err)
-	}
 }
 
 func TestAGatewayServesAFilterThatOnlyAnotherGatewayKeeps(t *testing.T) {

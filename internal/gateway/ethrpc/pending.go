@@ -35,32 +35,12 @@ func (e *endpoint) transactionCount(ctx context.Context, p jsonrpc.Params) (any,
 	if !isPending {
 		return e.relay(ctx, "eth_getTransactionCount", p)
 	}
-	nonce, err := e.backend.Nonce(ctx, e.chain, address)
+	nonce, err := e.pendingNonce(ctx, address)
 	// The book counts only legs, which a contract never sends. It counts credits as those of the filler.
 	if err == nil && e.isEVM() && (nonce == 0 || address == genesis.Filler) {
 		return e.relay(ctx, "eth_getTransactionCount", p)
 	}
-	if shown := new(hexutil.Uint64); err == nil && e.readIfNoLegIsOpen(ctx, shown, "eth_getTransactionCount", address) {
-		return *shown, nil
-	}
-	return hexutil.Uint64(nonce), err
-}
-
-// readIfNoLegIsOpen follows an answer of a leader that may not hear the chain, and so may count a leg that has missed. If
-// the chain has shown every block with a promise, it reads an account there, and reports true.
-func (e *endpoint) readIfNoLegIsOpen(ctx context.Context, result any, method string, address common.Address) bool {
-	if !e.backend.IsClosed(e.chain) {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, stallDelay/2)
-	defer cancel()
-	var shown hexutil.Uint64
-	if e.read(ctx, callTimeout, &shown, "eth_blockNumber") != nil {
-		return false
-	}
-	promised, err := e.backend.CommitCursor(ctx, e.chain)
-	isAheadOfBook := 0 < promised.Block && promised.Block <= promise.BlockNumber(shown)
-	return err == nil && isAheadOfBook && e.read(ctx, callTimeout, result, method, address, shown) == nil
+	return nonce, err
 }
 
 // balance implements eth_getBalance.
@@ -76,10 +56,7 @@ func (e *endpoint) balance(ctx context.Context, p jsonrpc.Params) (any, error) {
 // pending returns what is known of a sender and a recipient after all open promises.
 func (e *endpoint) pending(ctx context.Context, sender common.Address, recipient *common.Address) (pending api.Pending, err error) {
 	if !e.isEVM() {
-		balance, err := e.backend.Balance(ctx, e.chain, sender)
-		if err == nil && !e.readIfNoLegIsOpen(ctx, &pending.Balance, "eth_getBalance", sender) {
-			pending.Balance = hexutil.U256(*balance)
-		}
+		pending.Balance, err = e.pendingBalance(ctx, sender)
 		return pending, err
 	}
 	// A lone node has the legs of every receipt, so it can answer without a leader. One of two may lack what its twin has taken.
@@ -93,9 +70,7 @@ func (e *endpoint) pending(ctx context.Context, sender common.Address, recipient
 	if err != nil && !isAlone {
 		return pending, err
 	}
-	if err = e.read(ctx, callTimeout, &pending, "keelhaul_getPending", promised, sender, recipient); lacksMethod(err) {
-		err = e.read(ctx, callTimeout, &pending.Balance, "eth_getBalance", sender, "latest")
-	}
+	err = e.read(ctx, callTimeout, &pending, "keelhaul_getPending", promised, sender, recipient)
 	return pending, err
 }
 

@@ -15,7 +15,6 @@ import (
 
 	"github.com/coder/websocket"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
@@ -127,37 +126,6 @@ func TestAFailedReadDoesNotAdviseANewPayment(t *testing.T) {
 	err := jsonrpc.Call(t.Context(), w.url, nil, "eth_getBalance", common.Address{}, "latest")
 	if !errors.Is(err, refusal.Unavailable) || strings.Contains(err.Error(), "not admitted") {
 		t.Errorf("got %v", err)
-	}
-}
-
-func TestAFilterPollThatHasRunIsNotRefusedForItsClientsMemory(t *testing.T) {
-	t.Parallel()
-	chain := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
-		"eth_getFilterChanges": func(_ context.Context, p jsonrpc.Params) (any, error) {
-			var bytes hexutil.Uint
-			err := p.Bind(&bytes)
-			return strings.Repeat("0", int(bytes)), err
-		},
-	}))
-	defer chain.Close()
-	r := newReadRig(t)
-	r.network.Nodes[0].HTTP = chain.Listener.Addr().String()
-	limits := config.DefaultTuning().Limits
-	limits.AddressMemoryMiB = 1
-	// There is no room to read the chain's answer, or none to keep both results.
-	for url, batch := range map[string][][]any{
-		"http://" + serveWithLimits(t, Server(r.network, 0, r), limits): {{"0x100000"}},
-		r.serveImpatiently(t): {{"0x2100000"}, {"0x2100000"}},
-	} {
-		answers, err := rpcclient.Transport(rpcclient.Direct).Batch(t.Context(), url, "eth_getFilterChanges", batch)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, a := range answers {
-			if a.Error != nil && !errors.Is(a.Error, refusal.OutcomeUnknown) {
-				t.Errorf("a poll whose changes are gone got %v", a.Error)
-			}
-		}
 	}
 }
 

@@ -79,7 +79,8 @@ func (e *endpoint) followLogs(ctx context.Context, stream *jsonrpc.Stream, logs 
 			return nil, err
 		}
 		for backoff := minPollInterval; ctx.Err() == nil; backoff = min(2*backoff, maxPollInterval) {
-			changes, err := e.readLogs(ctx, &filter, &logs.LogCriteria)
+			var changes api.FilterChanges
+			err := e.read(ctx, callTimeout, &changes, "keelhaul_readFilter", &filter)
 			if err != nil && !isOutage(err) {
 				return nil, err
 			}
@@ -91,29 +92,10 @@ func (e *endpoint) followLogs(ctx context.Context, stream *jsonrpc.Stream, logs 
 		}
 		return nil, ctx.Err()
 	}
-	start, err := e.readLogs(ctx, &filter, &logs.LogCriteria)
+	var start api.FilterChanges
+	err = e.read(ctx, callTimeout, &start, "keelhaul_readFilter", &filter)
 	filter.Next = start.Next
 	return err
-}
-
-// readLogs returns the changes of a filter that has yet to start, or whose next block is shown. A node of release 4 is
-// asked for the logs of that one block.
-func (e *endpoint) readLogs(ctx context.Context, f *api.Filter, criteria *api.LogCriteria) (changes api.FilterChanges, err error) {
-	if err = e.read(ctx, callTimeout, &changes, "keelhaul_readFilter", f); !lacksMethod(err) {
-		return changes, err
-	}
-	block, query := hexutil.Uint64(f.Next.Block), criteria.Filter()
-	switch {
-	case f.Next.Index > 0:
-		err = e.errSilent()
-	case block == 0:
-		err = e.read(ctx, callTimeout, &block, "eth_blockNumber")
-	default:
-		query["fromBlock"], query["toBlock"] = block, block
-		err = e.read(ctx, callTimeout, &changes.Results, "eth_getLogs", query)
-	}
-	changes.Next.Block = promise.BlockNumber(block) + 1
-	return changes, err
 }
 
 // noResults is the Next of a stream that stays silent.

@@ -85,7 +85,7 @@ func (r *Resolver) AskForOlder(ctx context.Context, sinceMs uint64, result any, 
 	var found atomic.Pointer[jsonrpc.Encoded]
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	inParallel(ctx, len(urls), func(ctx context.Context, i int) {
+	InParallel(ctx, len(urls), func(ctx context.Context, i int) {
 		isNeeded := r.mayHaveMore(urls[i], sinceMs)
 		if !isNeeded {
 			var cancel context.CancelFunc

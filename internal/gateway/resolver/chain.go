@@ -177,9 +177,6 @@ func (c chain) fateOf(ctx context.Context, tx *ethtx.Tx, mayBeOnItsWay bool) (Fa
 	}
 	var isLatest bool // The chain knows this however old the block is.
 	doubt := c.read(ctx, &isLatest, "keelhaul_isLatestPayment", tx.From, tx.Hash, hexutil.Uint64(tx.Nonce))
-	if errors.Is(doubt, refusal.Malformed) { // During an upgrade, the chain may take no nonce yet.
-		doubt = c.read(ctx, &isLatest, "keelhaul_isLatestPayment", tx.From, tx.Hash)
-	}
 	if doubt != nil {
 		return Unknown, doubt
 	}
@@ -189,20 +186,20 @@ func (c chain) fateOf(ctx context.Context, tx *ethtx.Tx, mayBeOnItsWay bool) (Fa
 	return fate, err
 }
 
-// heldNonce returns the nonce after a sender's promised legs that the chain holds, or 0. It stands in for a silent leader,
-// since no receipt leaves before its chains have the legs.
-func (c chain) heldNonce(ctx context.Context, sender common.Address) uint64 {
+// heldNonce returns the nonce after a sender's legs that the chain holds, if all its nodes say. Either may be the only one
+// with a leg. It stands in for a silent leader, since no receipt leaves before its chains have the legs.
+func (c chain) heldNonce(ctx context.Context, sender common.Address) (next uint64, isKnown bool) {
 	if !c.hasNodes() {
-		return 0
+		return 0, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
-	urls := c.net.ChainURLs(c.rules.Chains[c.index].Name)() // Either node may be the only one with the legs.
-	held := make([]hexutil.Uint64, len(urls))
-	inParallel(ctx, len(urls), func(ctx context.Context, i int) {
-		_ = jsonrpc.Call(ctx, urls[i], &held[i], "keelhaul_getHeldNonce", sender) // A silent node counts for nothing.
+	urls := c.net.ChainURLs(c.rules.Chains[c.index].Name)()
+	held, errs := make([]hexutil.Uint64, len(urls)), make([]error, len(urls))
+	InParallel(ctx, len(urls), func(ctx context.Context, i int) {
+		errs[i] = jsonrpc.Call(ctx, urls[i], &held[i], "keelhaul_getHeldNonce", sender)
 	})
-	return uint64(slices.Max(append(held, 0)))
+	return uint64(slices.Max(append(held, 0))), len(urls) > 0 && errors.Join(errs...) == nil
 }
 
 // nextNonce returns a sender's next nonce after the shown blocks.

@@ -26,7 +26,7 @@ func (r *Resolver) fateOf(ctx context.Context, tx *ethtx.Tx, mayBeOnItsWay bool)
 	defer endTurn()
 	var fate, recorded Fate
 	var err error
-	inParallel(ctx, 2, func(ctx context.Context, source int) {
+	InParallel(ctx, 2, func(ctx context.Context, source int) {
 		if source == 0 {
 			defer endTurn()
 			if fate, err = r.chain(tx.ChainID).fateOf(ctx, tx, mayBeOnItsWay); err == nil {
@@ -106,7 +106,7 @@ func (r *Resolver) FatesOfLegs(ctx context.Context, sought common.Hash, s *Searc
 	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
 	fates := make([]Fate, len(s.Promise.Legs))
-	inParallel(ctx, len(fates), func(ctx context.Context, i int) {
+	InParallel(ctx, len(fates), func(ctx context.Context, i int) {
 		leg := &s.Promise.Legs[i]
 		c := r.chain(leg.ChainID)
 		var err error
@@ -164,7 +164,7 @@ func (r *Resolver) IsIncluded(ctx context.Context, p *promise.Promise) (bool, er
 	defer stop()
 	var isMissing atomic.Bool
 	unknown := make([]error, len(p.Legs))
-	inParallel(ctx, len(p.Legs), func(ctx context.Context, i int) {
+	InParallel(ctx, len(p.Legs), func(ctx context.Context, i int) {
 		leg := &p.Legs[i]
 		c := r.chain(leg.ChainID)
 		switch block, err := c.receiptBlock(ctx, leg.TxHash); {
@@ -235,7 +235,7 @@ func (r *Resolver) ruleOutPromise(ctx context.Context, hash common.Hash, s *Sear
 	found, unknown, gone := make([]error, len(chains)), make([]error, len(chains)), make([]error, len(chains))
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	inParallel(ctx, len(chains), func(ctx context.Context, i int) {
+	InParallel(ctx, len(chains), func(ctx context.Context, i int) {
 		if chains[i].HasLeft() {
 			if r.mayHaveLostPromises() || uint64(r.net.Current().SealMs(i, 0)) < uint64(s.answer.SinceMs) {
 				gone[i] = refusal.Pruned.Because("the record has no promise for it, and nobody can rule out an older one on %s, "+
@@ -266,8 +266,8 @@ func (r *Resolver) ruleOutPromise(ctx context.Context, hash common.Hash, s *Sear
 // maxParallelReads bounds the reads that one call has under way.
 const maxParallelReads = 16
 
-// inParallel calls read for each index below count, each time as a task of the client of ctx.
-func inParallel(ctx context.Context, count int, read func(context.Context, int)) {
+// InParallel calls read for each index below count, each time as a task of the client of ctx.
+func InParallel(ctx context.Context, count int, read func(context.Context, int)) {
 	caller := fairqueue.Of(ctx)
 	var readers sync.WaitGroup
 	for first := range min(count, maxParallelReads) {

@@ -53,11 +53,7 @@ func (r *Resolver) searchRecord(ctx context.Context, hash common.Hash, options a
 
 // findPromise calls keelhaul_findPromise. With mustKnow, an oracle that finds none and lacks a part of the record fails.
 func findPromise(call Call, hash common.Hash, mustKnow bool, options api.FindOptions) error {
-	err := call("keelhaul_findPromise", hash, mustKnow, options)
-	if errors.Is(err, refusal.Malformed) { // During an upgrade, the oracle may know no options yet.
-		err = call("keelhaul_findPromise", hash, mustKnow)
-	}
-	return err
+	return call("keelhaul_findPromise", hash, mustKnow, options)
 }
 
 // withPromise completes a Search that has only an oracle's answer.
@@ -170,6 +166,9 @@ func (r *Resolver) newestPromise(ctx context.Context, hash common.Hash, options 
 	}
 	return r.searchNewer(ctx, hash, s)
 }
+
+// SinceMs returns the time from which a search that has found nothing covers the record, or 0 if it covers all.
+func (s *Search) SinceMs() uint64 { return uint64(s.answer.SinceMs) }
 
 // indexOf returns the index of the leg that was sought.
 func (s *Search) indexOf(hash common.Hash) int {

@@ -116,7 +116,7 @@ func (r *Resolver) checkLegs(ctx context.Context, f *Refusal) (leg int, answer e
 	answers, doubts := make([]error, len(f.Request.Txs)), make([]error, len(f.Request.Txs))
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	inParallel(ctx, len(answers), func(ctx context.Context, i int) {
+	InParallel(ctx, len(answers), func(ctx context.Context, i int) {
 		var isKnown bool
 		if isKnown, answers[i] = r.checkLeg(ctx, f, i); !isKnown {
 			doubts[i] = f.inDoubt()
@@ -198,11 +198,15 @@ func (r *Resolver) checkLeg(ctx context.Context, f *Refusal, i int) (isKnown boo
 	case fate == Absent:
 		detail = fmt.Sprintf("a block has used the nonce of txs[%d]", i)
 	}
-	if promisedNext == 0 {
-		promisedNext = c.heldNonce(ctx, tx.From)
+	tooLow := &refusal.Error{Reason: refusal.NonceTooLow, Detail: detail, ChainID: tx.ChainID, ExpectedNonce: promisedNext}
+	if promisedNext <= tx.Nonce { // The leader has not said.
+		var isKnown bool
+		tooLow.ExpectedNonce, isKnown = c.heldNonce(ctx, tx.From)
+		// A chain that lacks this nonce lacks a leg that is on its way. So may one whose sender is recovering.
+		tooLow.NonceUnknown = !isKnown || tooLow.ExpectedNonce <= tx.Nonce || f.Nonces == protocol.NoncesUnsettled
 	}
-	expected := max(promisedNext, landedNext, tx.Nonce+1)
-	return true, &refusal.Error{Reason: refusal.NonceTooLow, Detail: detail, ChainID: tx.ChainID, ExpectedNonce: expected}
+	tooLow.ExpectedNonce = max(tooLow.ExpectedNonce, landedNext)
+	return true, tooLow
 }
 
 func errSpentLongAgo(leg int) error {
@@ -211,7 +215,7 @@ func errSpentLongAgo(leg int) error {
 }
 
 // askBook returns what the book knows of the nonce of one of a refused request's transactions. If it had to ask, it also
-// returns the sender's next nonce.
+// returns the sender's next nonce, unless that counts a leg which may have missed.
 func (r *Resolver) askBook(ctx context.Context, f *Refusal, c chain, tx *ethtx.Tx) (protocol.Nonces, uint64) {
 	switch {
 	case errors.Is(f.Err, refusal.NonceTooLow):
@@ -227,6 +231,8 @@ func (r *Resolver) askBook(ctx context.Context, f *Refusal, c chain, tx *ethtx.T
 			return protocol.NoncesTaken, 0
 		}
 		return protocol.NoncesUnknown, 0
+	case tx.Nonce < next && err != nil:
+		return protocol.NoncesTaken, 0
 	case tx.Nonce < next:
 		return protocol.NoncesTaken, next
 	}
@@ -248,9 +254,9 @@ func (r *Resolver) checkNeverPromised(ctx context.Context, f *Refusal) (*Search,
 		return nil, f.inDoubt()
 	case s.Promise != nil:
 		return s, nil
-	case admittedSinceMs < f.OverriddenAtMs:
+	case f.OverriddenAtMs > 0:
 		return nil, refusal.Pruned.Saying("the request's limits have passed, and none of its transactions is in a block; " +
-			"an override may have lost a promise for it, so claim its receipt if you hold one")
+			"an override may have lost a promise for it, so claim its receipt if you hold one; a min in blocks rules that out")
 	case f.NeverPromised, s.answer.SinceMs == 0, !f.MayHaveBroken && admittedSinceMs >= uint64(s.answer.SinceMs):
 		return nil, f.Err
 	}

@@ -20,15 +20,13 @@ type Witness struct {
 
 	mu         sync.Mutex
 	basis      protocol.Basis
-	term       uint64 // the highest in any heartbeat
 	sequencers map[string]sequencer
 }
 
 // A sequencer is what the gateway has heard from one.
 type sequencer struct {
-	firstEnd     protocol.Basis // where its log ended when the gateway first heard of that, or zero
-	isOfRelease4 bool
-	// maySend is set from its first heartbeat on. Release 4 asks no question, so a closed connection clears it there.
+	firstEnd protocol.Basis // where its log ended when the gateway first heard of that, or zero
+	// maySend is set from its first heartbeat on.
 	maySend bool
 	// ticket is that of its last question. Nothing that it sent before that is still on its way.
 	ticket uint64
@@ -44,17 +42,6 @@ func (w *Witness) Note(basis protocol.Basis) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.basis = w.basis.Max(basis)
-	for _, s := range w.sequencers {
-		w.noteFrom(s, basis)
-	}
-}
-
-// noteFrom notes signatures that may have come from s. Release 4 names no basis, so only a later term covers those.
-func (w *Witness) noteFrom(s sequencer, basis protocol.Basis) {
-	if s.isOfRelease4 && basis == (protocol.Basis{}) {
-		basis.Term = w.term + 1
-	}
-	w.basis = w.basis.Max(basis)
 }
 
 // Receive must see each message of a sequencer before the gateway acts on it.
@@ -64,14 +51,11 @@ func (w *Witness) Receive(from string, message any) {
 	s := w.sequencers[from]
 	switch m := message.(type) {
 	case *protocol.Answer:
-		w.noteFrom(s, m.Basis)
+		w.basis = w.basis.Max(m.Basis)
 	case *protocol.Heartbeat:
-		w.basis, w.term = w.basis.Max(m.Applied), max(w.term, uint64(m.Epoch))
-		s.maySend, s.isOfRelease4 = true, m.LogEnd == protocol.Basis{}
+		w.basis = w.basis.Max(m.Applied)
+		s.maySend = true
 		s.firstEnd = cmp.Or(s.firstEnd, m.LogEnd)
-		w.sequencers[from] = s
-	case *protocol.Disconnected:
-		s.maySend = s.maySend && !s.isOfRelease4
 		w.sequencers[from] = s
 	case *protocol.WantPassedOn:
 		s.ticket = m.Ticket

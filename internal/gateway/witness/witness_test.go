@@ -14,7 +14,7 @@ func (l *lastMessage) Send(_ string, message any) { l.sent = message }
 func TestWhatAGatewayVouchesFor(t *testing.T) {
 	at := func(index uint64) protocol.Basis { return protocol.Basis{Term: 2, Index: index} }
 	first, later := &protocol.Heartbeat{Epoch: 2, Applied: at(4), LogEnd: at(6)}, &protocol.Heartbeat{Epoch: 2, Applied: at(5), LogEnd: at(9)}
-	old, hangUp := &protocol.Heartbeat{Epoch: 2}, &protocol.Disconnected{}
+	empty, hangUp := &protocol.Heartbeat{Epoch: 2}, &protocol.Disconnected{}
 	a := []string{"a"}
 	for name, test := range map[string]struct {
 		fromA []any
@@ -22,9 +22,7 @@ func TestWhatAGatewayVouchesFor(t *testing.T) {
 	}{
 		"only the first log's end counts": {[]any{first, later, &protocol.WantPassedOn{Ticket: 7}}, protocol.PassedOn{Basis: at(6), Sequencers: a}},
 		"a has not asked yet":             {[]any{first, hangUp}, protocol.PassedOn{Basis: at(6), Sequencers: a, Unsettled: a}},
-		"release 4 is still connected":    {[]any{old}, protocol.PassedOn{Unsettled: a}},
-		"release 4 has only followed":     {[]any{old, hangUp}, protocol.PassedOn{}},
-		"release 4 has answered":          {[]any{old, &protocol.Answer{}, hangUp}, protocol.PassedOn{Basis: protocol.Basis{Term: 3}}},
+		"a has an empty log":              {[]any{empty, hangUp}, protocol.PassedOn{Unsettled: a}},
 	} {
 		var net lastMessage
 		w := New(&net)

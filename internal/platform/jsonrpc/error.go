@@ -56,9 +56,11 @@ func errorObject(err error) Error {
 	if ok {
 		object.Code, object.Data.Reason = reason.Code(), reason.String()
 	}
+	object.Data.NonceUnknown = reason == refusal.NonceTooLow // unless the details name it
 	if e, ok := errors.AsType[*refusal.Error](err); ok {
 		object.Data.ChainID = hexutil.Uint64(e.ChainID)
 		object.Data.ExpectedNonce = hexutil.Uint64(e.ExpectedNonce)
+		object.Data.NonceUnknown = e.NonceUnknown
 		object.Data.MinGasPrice = hexutil.Uint64(e.MinGasPrice)
 		object.Data.LimitsPassed = e.LimitsPassed
 	}
@@ -91,7 +93,10 @@ func appendErrorObject(b []byte, e Error) []byte {
 		b = appendString(append(b, `,"data":{"reason":`...), e.Data.Reason)
 		switch e.Data.Reason {
 		case refusal.NonceTooLow.String(), refusal.NonceTooHigh.String():
-			b = fmt.Appendf(b, `,"chainId":"%s","expectedNonce":"%s"`, e.Data.ChainID, e.Data.ExpectedNonce)
+			b = fmt.Appendf(b, `,"chainId":"%s"`, e.Data.ChainID)
+			if !e.Data.NonceUnknown {
+				b = fmt.Appendf(b, `,"expectedNonce":"%s"`, e.Data.ExpectedNonce)
+			}
 		case refusal.Underpriced.String(), refusal.AccountLimit.String():
 			if e.Data.MinGasPrice > 0 || e.Data.Reason == refusal.Underpriced.String() {
 				b = fmt.Appendf(b, `,"chainId":"%s","minGasPrice":"%s"`, e.Data.ChainID, e.Data.MinGasPrice)

@@ -151,12 +151,7 @@ func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions))
 
 // applyFacts applies all of an entry but its requests. It visits only the chains that the entry concerns.
 func (b *Book) applyFacts(epoch promise.Epoch, e *Entry) {
-	if e.Rules > b.Rules && b.Rules < Rules7 {
-		for _, c := range b.chains {
-			c.window = windowTerms{} // A checkpoint from before Rules7 has none.
-		}
-	}
-	b.Rules = max(b.Rules, e.Rules)
+	b.raiseRules(e.Rules)
 	if b.Rules >= Rules10 && b.NextSequence == 1 {
 		b.UnbrokenSinceMs = 1
 	}
@@ -309,7 +304,7 @@ func (b *Book) judge(e *Entry, r *protocol.Request) (id *common.Hash, decision D
 		return id, Decision{Refusal: refusal.Unavailable}
 	case b.hasExpired(r):
 		return id, b.unlessForgotten(r.Txs, b.refuseExpired(r))
-	case b.Rules >= Rules10 && b.mayHaveExpired(e, r):
+	case b.mayHaveExpired(e, r):
 		return id, Decision{Refusal: refusal.Unavailable}
 	}
 	if decision = b.check(e, r); decision.Refusal != refusal.None {
@@ -329,7 +324,7 @@ func (b *Book) orEarlierPromise(r *protocol.Request, decision Decision) Decision
 	}
 	if decision.Refusal == refusal.Expired {
 		decision = b.withDoubts(r, decision)
-		decision.NeverPromised = !decision.MayHaveBroken && b.noneBrokeSince(r.NearItsEndMs(b.genesis))
+		decision.NeverPromised = !decision.MayHaveBroken && !b.mayHaveLost(r) && b.noneBrokeSince(r.NearItsEndMs(b.genesis))
 	}
 	id := &r.ID
 	if r.Renews {
@@ -388,6 +383,7 @@ func (b *Book) admit(r *protocol.Request, id *common.Hash, first txRef, batch *B
 		ref := txRef{first.entry, first.number + uint32(i)}
 		c.place(block, s, leg{ref: ref, sequence: p.Sequence, batch: batch}, tx, &planned.debit)
 		b.waiting.noteAdmitted(tx)
+		b.wakeRivals(tx)
 		if planned.isResold {
 			block.ResoldGas += tx.Gas
 			block.ResoldBytes += uint64(len(tx.Raw))
@@ -426,22 +422,15 @@ func (b *Book) TakeChainsWithNewLegs() (chains ChainSet) {
 }
 
 // override skips the sequence numbers and blocks that lost promises may have used. The book then imports each chain's
-// accounts to learn which legs were included. Under Rules5 an override could follow other entries, so it also drops all
-// open legs, and sets Fence so that no earlier promise is signed again.
+// accounts to learn which legs were included. It sets Fence so that no earlier promise is signed again.
 func (b *Book) override(epoch promise.Epoch, o *Override) {
 	b.startCleanup(math.MaxInt)
 	b.settle()
 	b.NextSequence = max(b.NextSequence, o.NextSequence)
 	b.OverriddenIn, b.OverriddenAtMs, b.Fence = epoch, 0, b.NextSequence
-	b.closing = ChainSet{}
-	for i, c := range b.chains[:min(len(b.chains), len(o.Closed))] { // No earlier log has known a later chain.
+	known := b.chains[:min(len(b.chains), len(o.Closed))] // No earlier log has known a later chain.
+	for i, c := range known {
 		c.skipThrough(o.Closed[i], b.Rules)
-		c.blocks = nil
-		clear(c.recovering)
-		c.senders.Clear()
-		c.credits.Clear()
-		c.doubtfulCredits = nil
-		c.Budget.Open = exposure{}
 	}
-	b.broken = brokenRequests{}
+	b.dropOpenLegs(known)
 }

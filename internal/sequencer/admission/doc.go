@@ -23,7 +23,7 @@
 //     break. Tx.Parse also runs whenever the log is read, so a change to Tx.Parse needs step 5.
 //  2. The rule may read only the book, the genesis, the request and the Entry. If it needs the time or any other
 //     outside fact, have the leader write that fact into the Entry. An entry that is placed anew gets only new Windows,
-//     Stale and TimeMs, so a new field that ages must be copied in bookkeeper.decideEntry. A new field of BlockWindow must
+//     Stale, Restarting, TimeMs and ClockLeads, so a new field that ages must be copied in bookkeeper.decideEntry. A new field of BlockWindow must
 //     be added to the hand-written BlockWindow.decode, and perhaps to Sequencer.isLate.
 //  3. If the rule needs new state, change that state in Book.admit, and add it to the checkpoint, to Restore and to
 //     Book.Fingerprint. State that ends with a promise must also be released in cleanup.go, and perhaps reset in
@@ -40,6 +40,7 @@
 //   - registry.go adds, changes and drops chains.
 //   - check.go has the rules, with the help of price.go, budget.go, collateral.go, expiry.go and broken.go.
 //   - waiting.go says when a request waits, with the help of credits.go, and waitingroom.go holds such requests.
+//     rivals.go lets a later request take the nonce of one that waits.
 //   - chain.go and legs.go hold each chain's open legs, and batch.go holds the promises.
 //   - cleanup.go applies final legs to the accounts and releases penalties. A block of 30,000 legs becomes final at
 //     once, so this work is spread over the following entries. The entries' content sets how much is done, and never
@@ -47,5 +48,6 @@
 //   - read.go has the queries, and archive.go keeps recent promises for requests that are repeated.
 //   - checkpoint.go saves the book, and restore.go loads it.
 //   - parse.go, lookups.go and closing.go give other goroutines the work on both sides of the decisions.
+//   - oldrules.go has what only the replay of old entries needs.
 //   - prefetch.go and recipients.go only make the book faster.
 package admission

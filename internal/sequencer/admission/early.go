@@ -79,11 +79,14 @@ func (e *earlyPromises) capture() *earlyPromises {
 
 // withDoubts completes a decision which suggests that a request has never had a promise.
 func (b *Book) withDoubts(r *protocol.Request, d Decision) Decision {
-	d.MayHaveBroken, d.OverriddenAtMs = b.early.mayHaveBroken(&r.ID), b.OverriddenAtMs
+	d.MayHaveBroken = b.early.mayHaveBroken(&r.ID)
+	if b.mayHaveLost(r) {
+		d.OverriddenAtMs = b.OverriddenAtMs
+	}
 	return d
 }
 
-// noneBrokeSince reports whether the book knows that no promise which was made from that time on has broken or was lost.
+// noneBrokeSince reports whether the book knows that none of its promises from that time on has broken.
 func (b *Book) noneBrokeSince(timeMs uint64) bool {
-	return b.OverriddenIn == 0 && b.UnbrokenSinceMs > 0 && max(timeMs, 1) >= b.UnbrokenSinceMs
+	return b.UnbrokenSinceMs > 0 && max(timeMs, 1) >= b.UnbrokenSinceMs
 }

@@ -52,11 +52,19 @@ type Entry struct {
 	AdmitsCalls bool `rlp:"optional"`
 	// AccountPrice, with AccountsFull, is the gas price that still adds an account, in base fees. If it is 0, none does.
 	AccountPrice uint32 `rlp:"optional"`
+	// ClockLeads names the chains whose clocks are ahead of TimeMs by more than protocol.ClockToleranceMs.
+	ClockLeads []ClockLead `rlp:"optional"`
 
 	// Frames are runs of protocol.AppendRequest. The promises of each frame form one batch.
 	Frames [][]byte `rlp:"-"`
 	// Parsing is optional. It comes from Book.ParseAhead, and saves the book the parsing of Frames.
 	Parsing *Parsing `rlp:"-"`
+}
+
+// A ClockLead says that a chain's clock is ahead of the leader's by at least Ms.
+type ClockLead struct {
+	Chain uint8
+	Ms    uint64
 }
 
 // LimitAccounts sets the fields for account tables with that many accounts. Nobody knows whom a contract will pay,

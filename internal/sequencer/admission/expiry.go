@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/promise"
@@ -11,7 +12,7 @@ import (
 
 // The refusal Expired is final: once the book has given it, it admits no copy of the request. For a last block that
 // holds because a chain's First never decreases. For a time it holds because of ExpiredMs, whatever the clock of a
-// later leader shows.
+// later leader shows. Any one clock can keep a request from being admitted, but only by a refusal that may pass.
 
 // boundTime sets the bounds on an entry's time of day. That is the leader's, but lies between the seals that the chains'
 // own clocks have passed and have yet to reach. So a leader's wrong clock is wrong by seconds at most, and cannot push
@@ -34,13 +35,19 @@ func (b *Book) timeHasPassed(r *protocol.Request) bool {
 	return r.ExpiresAtMs != 0 && (r.ExpiresAtMs < b.timeMs || r.ExpiresAtMs <= b.ExpiredMs)
 }
 
-// maxCredibleLeadMs is how far the leader's clock can be ahead of all the chains' and still be the right one.
-const maxCredibleLeadMs = 3_600_000
-
-// mayHaveExpired reports whether a request's time has passed by the leader's clock, although not by the chains'. Either
-// may be wrong, so the request is neither admitted nor refused for good.
+// mayHaveExpired reports whether any clock has passed a request's time: the leader's, its gateway's, or that of one of its
+// chains. That clock may be the wrong one, so the request is neither admitted nor refused for good.
 func (b *Book) mayHaveExpired(e *Entry, r *protocol.Request) bool {
-	return r.ExpiresAtMs != 0 && r.ExpiresAtMs < e.TimeMs && e.TimeMs <= b.timeMs+maxCredibleLeadMs
+	if r.ExpiresAtMs == 0 {
+		return false
+	}
+	if b.Rules < Rules11 {
+		return b.mayHaveExpiredBeforeRules11(e, r)
+	}
+	return r.ExpiryAtLeaderMs() < e.TimeMs || slices.ContainsFunc(e.ClockLeads, func(lead ClockLead) bool {
+		isOnItsChain := func(tx ethtx.Tx) bool { return b.indexOf(tx.ChainID) == int(lead.Chain) }
+		return r.ExpiresAtMs < e.TimeMs+lead.Ms && slices.ContainsFunc(r.Txs, isOnItsChain)
+	})
 }
 
 // hasExpired reports whether a request's time, or the cut-off of one of its last blocks, has passed.
@@ -51,14 +58,20 @@ func (b *Book) hasExpired(r *protocol.Request) bool {
 	})
 }
 
-// HasExpiryIn reports whether an entry may admit a request whose expiry time is fromMs or later, and before toMs.
-func (b *Book) HasExpiryIn(e *Entry, fromMs, toMs uint64) bool {
-	isIn := func(expiresAtMs uint64) bool { return max(fromMs, 1) <= expiresAtMs && expiresAtMs < toMs }
+// HasExpiryIn reports whether an entry may admit a request whose expiry some clock has reached while the leader's went from
+// fromMs to toMs. leads are those of the entry that gives it its block windows.
+func (b *Book) HasExpiryIn(e *Entry, fromMs, toMs uint64, leads ...ClockLead) bool {
 	expiries := b.parsed(e).expiries
-	if i, _ := slices.BinarySearch(expiries, fromMs); i < len(expiries) && isIn(expiries[i]) {
-		return true
+	isReached := func(lead ClockLead) bool {
+		isIn := func(ms uint64) bool { return max(fromMs+lead.Ms, 1) <= ms && ms < toMs+lead.Ms }
+		if i, _ := slices.BinarySearch(expiries, fromMs+lead.Ms); i < len(expiries) && isIn(expiries[i]) {
+			return true
+		}
+		return slices.ContainsFunc(b.waiting.all, func(w *waiter) bool {
+			return isIn(w.request.ExpiresAtMs) || isIn(w.request.ExpiryAtLeaderMs())
+		})
 	}
-	return slices.ContainsFunc(b.waiting.all, func(w *waiter) bool { return isIn(w.request.ExpiresAtMs) })
+	return isReached(ClockLead{}) || slices.ContainsFunc(leads, isReached)
 }
 
 // isTooFarOff reports whether one of a request's first blocks is further ahead than a request may wait.

@@ -1,15 +1,13 @@
 package admission
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
-func TestACopyWithoutAnExpiryIsNotAdmittedAfterARefusalElsewhere(t *testing.T) {
+func TestADelayedCopyIsNotAdmittedOnceItsNonceIsCancelled(t *testing.T) {
 	r := newRig(t)
 	delayed := r.request(spend{chain: quay, from: 1})
 	retry := *delayed
@@ -19,10 +17,8 @@ func TestACopyWithoutAnExpiryIsNotAdmittedAfterARefusalElsewhere(t *testing.T) {
 		t.Fatalf("with Quay paused, got %+v", d)
 	}
 	r.apply(Entry{Pauses: []Pause{{Chain: quay}}})
-	knownbug.Expect(t, 6, func() error {
-		if r.ask(delayed).Refusal == refusal.None {
-			return errors.New("the delayed copy is admitted")
-		}
-		return nil
-	})
+	r.promised(spend{chain: quay, from: 1, to: 1})
+	if d := r.ask(delayed); d.Refusal != refusal.NonceTooLow {
+		t.Errorf("the delayed copy got %+v", d)
+	}
 }

@@ -3,6 +3,7 @@ package admission
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -12,6 +13,23 @@ import (
 // isTooFarAhead reports whether the next sequence number is one with which an override may start the next log.
 func (b *Book) isTooFarAhead() bool {
 	return b.Rules >= Rules6 && b.NextSequence >= max(b.Recorded+1, b.Fence)+protocol.MaxUnrecorded
+}
+
+// mayHaveLost reports whether a log before an override may have promised a request. Only a first acceptable block beyond
+// that log's reach rules it out, since nothing else in a request says when it was first sent.
+func (b *Book) mayHaveLost(r *protocol.Request) bool {
+	return b.OverriddenIn != 0 && !slices.ContainsFunc(r.Blocks, func(blocks protocol.BlockRange) bool {
+		index := b.indexOf(blocks.ChainID)
+		return index >= 0 && blocks.Min > b.lastLostBlock(b.chains[index])
+	})
+}
+
+// lastLostBlock returns the last block of a chain that a log before an override may have promised, or 0.
+func (b *Book) lastLostBlock(c *chain) promise.BlockNumber {
+	if b.OverriddenIn == 0 {
+		return 0
+	}
+	return cmp.Or(c.Skipped, c.ImportAfter) // An override under Rules5 has set only the second.
 }
 
 // A StatementRun is the statements with the sequence numbers from First up to, but not including, Next.

@@ -15,7 +15,7 @@ import (
 // A parsedEntry holds the requests of an entry's frames, which point into the entry.
 type parsedEntry struct {
 	frames   []parsedFrame
-	expiries []uint64 // the requests' ExpiresAtMs that are not 0, in ascending order
+	expiries []uint64 // ExpiresAtMs and ExpiryAtLeaderMs of the requests that expire, in ascending order
 
 	// The frames' requests and transactions lie side by side, in the order in which the book reads them.
 	requests []protocol.Request
@@ -89,6 +89,6 @@ func (p *parsedEntry) add(r *protocol.Request) {
 	p.requests, p.txs = append(p.requests, *r), append(p.txs, r.Txs...)
 	p.requests[len(p.requests)-1].Txs = slices.Clip(p.txs[len(p.txs)-len(r.Txs):])
 	if r.ExpiresAtMs != 0 {
-		p.expiries = append(p.expiries, r.ExpiresAtMs)
+		p.expiries = append(p.expiries, r.ExpiresAtMs, r.ExpiryAtLeaderMs())
 	}
 }

@@ -13,7 +13,7 @@ import (
 // answerReceiptQuery leaves the answer to the archive, unless the request waits. "No receipt", or that of a broken
 // promise, would then make its sender pay again.
 func (b *Book) answerReceiptQuery(r *protocol.Request) Decision {
-	mayBePromised := func(w *waiter) bool { return (r.AnySalt || w.request.ID == r.ID) && !b.hasLostANonce(w) }
+	mayBePromised := func(w *waiter) bool { return (r.AnySalt || w.request.ID == r.ID) && !b.hasLostANonce(&w.request) }
 	switch {
 	case !slices.ContainsFunc(b.waiting.byID[r.ID], mayBePromised):
 		return b.orEarlierPromise(r, Decision{})
@@ -23,10 +23,10 @@ func (b *Book) answerReceiptQuery(r *protocol.Request) Decision {
 	return b.orEarlierPromise(r, Decision{Refusal: refusal.Unavailable, earlierSinceMs: b.rememberedThroughAWait()})
 }
 
-// hasLostANonce reports whether a leg that is not in doubt has taken one of a waiting request's nonces.
-func (b *Book) hasLostANonce(w *waiter) bool {
-	for i := range w.request.Txs {
-		tx, c := &w.request.Txs[i], b.chainOf(&w.request, i)
+// hasLostANonce reports whether a leg that is not in doubt has taken one of a request's nonces.
+func (b *Book) hasLostANonce(r *protocol.Request) bool {
+	for i := range r.Txs {
+		tx, c := &r.Txs[i], b.chainOf(r, i)
 		if tx.Nonce < c.nextNonce(tx.From) && !c.isRecovering(tx.From) {
 			return true
 		}

@@ -61,6 +61,7 @@ func (b *Book) Slot(chain int, window *BlockWindow) protocol.OpenSlot {
 		MaxPenalty:        b.maxPenalty(chain, window.Healthy),
 		CommitCursor:      b.CommitCursor(chain),
 		FinalBlock:        c.Final,
+		LastLostBlock:     b.lastLostBlock(&c),
 	}
 }
 

@@ -19,16 +19,6 @@ import (
 type Rules uint8
 
 const (
-	// Rules5 is the oldest version that this release can run.
-	Rules5 Rules = 5
-	// Rules6 adds requests that wait, expire, name their blocks, or take a lower penalty.
-	Rules6 Rules = 6
-	// Rules7 are the rules of genesis.Release2.
-	Rules7 Rules = 7
-	// Rules8 are the rules of genesis.Release3.
-	Rules8 Rules = 8
-	// Rules9 are the rules of genesis.Release4.
-	Rules9 Rules = 9
 	// Rules10 are the rules of genesis.Release5.
 	Rules10 Rules = 10
 	// Rules11 are the rules of genesis.Release6.

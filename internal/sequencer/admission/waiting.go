@@ -19,10 +19,11 @@ import (
 //  3. A request whose nonce leaves a gap holds up nobody, since a later one may fill the gap. From the moment at which
 //     the gap is filled, it holds up later requests as in rule 2.
 //  4. A request that waits goes on waiting while one of its chains restarts.
-//  5. Every wait ends within maxWaitMs of the request's arrival.
+//  5. A request that outbids a waiting one for its nonce goes ahead of it, as rivals.go describes.
+//  6. Every wait ends within maxWaitMs of the request's arrival.
 //
-// So a request waits only for time or for earlier requests, except under rule 3, and no two can wait for each other. A
-// waiting request reserves nothing. It is decided under the block windows of the entry in which its wait ends.
+// So a request waits only for time or for earlier requests, except under rules 3 and 5. A waiting request
+// reserves nothing. It is decided under the block windows of the entry in which its wait ends.
 
 const (
 	// gapWaitMs is how long a request waits for the nonces before its own to reach the book.
@@ -50,18 +51,20 @@ func (b *Book) decideNew(e *Entry, r *protocol.Request, batch *Batch) Decision {
 		return b.stillWaits(w)
 	}
 	id, decision := b.judge(e, r)
-	isBehind := r.MayWait && b.waiting.holdsUp(r, b.nextTx)
-	if decision.Refusal == refusal.None && !isBehind {
+	turn := b.turnOf(r, b.nextTx)
+	if decision.Refusal == refusal.None && turn != behind {
 		// This rule comes last, so that a copy of a refused request gets the reason again while the reason holds.
 		if b.origins.hasOvertaken(r.Origin) {
 			return Decision{Refusal: refusal.Unavailable}
 		}
 		return b.admit(r, id, b.nextTx, batch)
 	}
-	cause := b.causeToWait(r, decision, isBehind, b.timeMs)
+	cause := b.causeToWait(r, decision, turn, b.timeMs)
 	switch {
 	case cause.State == ended:
 		return decision
+	case b.Rules >= Rules11 && b.hasLostANonce(r): // It has been judged by another leg.
+		return b.checkNoncesAreFree(r)
 	case b.origins.hasReached(r.Origin): // It has been refused before, and must not get behind later requests now.
 		return cause.refusal(decision, refusal.Unavailable)
 	case !b.waiting.hasRoomFor(r):
@@ -102,7 +105,7 @@ func (b *Book) stillWaits(w *waiter) Decision {
 
 // causeToWait returns what a request may wait for, given what judge has just said of it. The state is ended if no wait
 // would help.
-func (b *Book) causeToWait(r *protocol.Request, judged Decision, isBehind bool, arrivalMs uint64) cause {
+func (b *Book) causeToWait(r *protocol.Request, judged Decision, turn turn, arrivalMs uint64) cause {
 	switch judged.Refusal {
 	case refusal.NonceTooLow, refusal.Expired, refusal.UnknownChain, refusal.ChainLagging, refusal.Unavailable,
 		refusal.BundleRequired, refusal.UnauthorizedBeneficiary, refusal.Pruned, refusal.Unsupported:
@@ -111,7 +114,7 @@ func (b *Book) causeToWait(r *protocol.Request, judged Decision, isBehind bool, 
 	if !r.MayWait || b.isTooFarOff(r) {
 		return cause{}
 	}
-	if isBehind {
+	if turn == behind {
 		return cause{State: inLine}
 	}
 	leg := int(judged.Leg)
@@ -119,7 +122,7 @@ func (b *Book) causeToWait(r *protocol.Request, judged Decision, isBehind bool, 
 	switch reason := judged.Refusal; {
 	case reason == refusal.TooEarly:
 		return cause{forBlock, judged.Leg, r.BlocksOn(tx.ChainID).Min}
-	case reason == refusal.NonceTooHigh && r.MayWaitForGap && isFirstOfSender(r, leg):
+	case reason == refusal.NonceTooHigh && (r.MayWaitForGap || turn == ahead) && isFirstOfSender(r, leg):
 		return cause{State: forGap, Leg: judged.Leg}
 	case reason == refusal.InsufficientFunds && b.awaitsPayout(c, &tx.From, &b.plan.shortfall):
 		return cause{forFinality, judged.Leg, c.Final + 1}
@@ -158,7 +161,7 @@ func (b *Book) settlementKeepsPace() bool {
 // refusal returns the refusal of a request that has this cause to wait, and may not. That is the judged one if it is
 // the whole truth, and otherwise the given reason.
 func (c cause) refusal(judged Decision, otherwise refusal.Reason) Decision {
-	if c.State == inLine || judged.Refusal == refusal.InsufficientFunds {
+	if c.State == inLine || c.State == forRival || judged.Refusal == refusal.InsufficientFunds {
 		return Decision{Refusal: otherwise}
 	}
 	return judged
@@ -191,6 +194,8 @@ func (b *Book) causeHasPassed(e *Entry, w *waiter) bool {
 		return tail >= w.Cause.Block
 	case forChain:
 		return !b.namesRestartingChain(e, &w.request)
+	case forRival:
+		return !b.isOutbid(w)
 	}
 	return false
 }
@@ -248,12 +253,17 @@ func (b *Book) resume(epoch promise.Epoch, e *Entry) *Decisions {
 func (b *Book) decideAgain(e *Entry, w *waiter, batch *Batch) (Decision, cause) {
 	r := &w.request
 	id, decision := b.judge(e, r)
-	next := b.causeToWait(r, decision, b.waiting.holdsUp(r, w.ref()), w.TimeMs)
+	next := b.causeToWait(r, decision, b.turnOf(r, w.ref()), w.TimeMs)
 	if (decision.Refusal == refusal.ChainLagging || decision.Refusal == refusal.ExposureLimit) && b.namesRestartingChain(e, r) {
 		next = cause{State: forChain}
 	}
+	if decision.Refusal == refusal.None && next.State == ended && b.isOutbid(w) {
+		next = cause{State: forRival}
+	}
 	gapIsOver := next.State == forGap && w.GapEndMs != 0 && b.ClockMs >= w.GapEndMs
 	switch {
+	case next.State != ended && b.Rules >= Rules11 && b.hasLostANonce(r):
+		return b.checkNoncesAreFree(r), cause{}
 	case next.State != ended && (gapIsOver || b.isOutOfTime(w) || b.isOutOfBlocks(w)):
 		return next.refusal(decision, refusal.Unavailable), cause{}
 	case next.State != ended || decision.Refusal != refusal.None:

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -24,6 +22,7 @@ type walletRig struct {
 	sent        []*protocol.Request // by the number of the origin, less one
 	outcomes    []Decision          // the latest of each
 	timeOfDayMs uint64              // the least of each entry
+	rules       Rules               // those of each entry, or 0 for the latest
 }
 
 func newWalletRig(t testing.TB) *walletRig {
@@ -54,7 +53,7 @@ func (w *walletRig) send(requests ...*protocol.Request) {
 }
 
 func (w *walletRig) play(e Entry, origins []protocol.Origin) {
-	e.Windows, e.TimeMs = w.windows, max(e.TimeMs, w.timeOfDayMs)
+	e.Rules, e.Windows, e.TimeMs = w.rules, w.windows, max(e.TimeMs, w.timeOfDayMs)
 	w.log = append(w.log, e.Encode())
 	w.Apply(w.last(), w.decode(w.last().Index), func(decisions *Decisions) {
 		if decisions.Waited != nil {
@@ -183,7 +182,7 @@ func TestAnotherConnectionIsNotHeldUp(t *testing.T) {
 	other := w.call(rival(0))
 	other.Connection = 1
 	w.send(w.call(onCredit), other)
-	w.expect("waits 6.0")
+	w.expect("nonce_too_low 6.0")
 }
 
 func TestAGapHoldsUpNobodyAndKeepsItsNonceOnceItIsFilled(t *testing.T) {
@@ -247,7 +246,7 @@ func (w *walletRig) expectAnEmptyRoom() {
 	w.Helper()
 	room := &w.waiting
 	left := len(room.all) + len(room.byOrigin) + len(room.gaps) + len(room.lines) + len(room.lined) + len(room.ready) +
-		len(room.byClient) + room.total.requests + room.total.bytes
+		len(room.byClient) + len(room.byNonce) + room.total.requests + room.total.bytes
 	if left > 0 || strings.Contains(w.String(), "waits") {
 		w.Fatalf("the waiting room has %+v, and the outcomes are %.200s", room, w)
 	}
@@ -312,7 +311,8 @@ func TestExpiredIsFinalWhateverALaterLeadersClockShows(t *testing.T) {
 		{"its copy at a slow leader", now - 1000, now, spend{from: 2}, refusal.Expired},
 		{"a repeat of the first", now + 1, now, nonce(0), refusal.None},
 		{"one whose nonce is taken", now + 1, now, rival(0), refusal.NonceTooLow},
-		{"an early one at a leader that is a day ahead", now + day, now + 60_000, spend{from: 3}, refusal.None},
+		{"an early one at a leader that is a day ahead", now + day, now + 60_000, spend{from: 3}, refusal.Unavailable},
+		{"its copy, if that leader was wrong", now, now + 60_000, spend{from: 3}, refusal.None},
 		{"a late one beside slow chains", now + 9000, now + 6000, spend{from: 5}, refusal.Unavailable},
 		{"its copy, if it was the leader that was fast", now, now + 6000, spend{from: 5}, refusal.None},
 		{"a late repeat of that", now + 9000, now + 6000, spend{from: 5}, refusal.None},
@@ -325,19 +325,6 @@ func TestExpiredIsFinalWhateverALaterLeadersClockShows(t *testing.T) {
 	if d := ask(1, now+1000, spend{from: 4}); d.Refusal != refusal.Expired {
 		t.Errorf("a late request at a leader that is far behind the chains got %+v", d)
 	}
-}
-
-func TestASlowLeaderAdmitsNothingThatHasExpiredByTheChainsClocks(t *testing.T) {
-	r := newRig(t)
-	r.windows[ferrow].Due, r.windows[quay].Due = 4, 4
-	r.windows[ferrow].First, r.windows[quay].First = 6, 6 // The chains' clocks have passed the cut-off of block 5.
-	request := r.request(nonce(0))
-	request.ExpiresAtMs = uint64(max(r.genesis.SealMs(ferrow, 4), r.genesis.SealMs(quay, 4))) + 1
-	var bug error
-	if d := r.apply(Entry{TimeMs: 1, Frames: [][]byte{protocol.AppendRequest(nil, request)}})[0]; d.Batch != nil {
-		bug = errors.New("the request was admitted")
-	}
-	knownbug.Expect(t, 2161, func() error { return bug })
 }
 
 func TestABrokenPromiseSaltsTheNext(t *testing.T) {

@@ -31,6 +31,7 @@ const (
 	forFinality                  // the closing of a block's legs, among which may be a credit or the sender's missed leg
 	forBlock                     // the opening of a block
 	forChain                     // the end of a restart of one of its chains
+	forRival                     // the outcome of a later request that outbids it for a nonce
 )
 
 // A cause is a waitState, with the leg and the block that it concerns.
@@ -115,16 +116,16 @@ func linesOf(r *protocol.Request) iter.Seq[line] {
 	}
 }
 
-// A gap is filled when that nonce becomes the account's next.
-type gap struct {
+// An accountNonce is one nonce of one account.
+type accountNonce struct {
 	account
 	nonce uint64
 }
 
-func (w *waiter) gap() gap {
-	tx := &w.request.Txs[w.Cause.Leg]
-	return gap{accountOf(tx), tx.Nonce}
-}
+func nonceOf(tx *ethtx.Tx) accountNonce { return accountNonce{accountOf(tx), tx.Nonce} }
+
+// gap returns the nonce that must become its account's next.
+func (w *waiter) gap() accountNonce { return nonceOf(&w.request.Txs[w.Cause.Leg]) }
 
 // A queue holds waiters in the order of their arrival.
 type queue []*waiter
@@ -168,8 +169,10 @@ type waitingRoom struct {
 	byOrigin map[protocol.Origin]*waiter
 	// byID has each waiter under all its IDs.
 	byID map[common.Hash]queue
+	// byNonce has each waiter under the nonces of all its legs.
+	byNonce map[accountNonce]queue
 	// gaps has the waiters in the state forGap, and lines has all others.
-	gaps  map[gap]queue
+	gaps  map[accountNonce]queue
 	lines map[line]queue
 	// lined counts each account's waiters in lines.
 	lined map[account]int
@@ -181,8 +184,9 @@ type waitingRoom struct {
 
 func newWaitingRoom() waitingRoom {
 	return waitingRoom{
-		byOrigin: map[protocol.Origin]*waiter{}, gaps: map[gap]queue{}, lines: map[line]queue{},
+		byOrigin: map[protocol.Origin]*waiter{}, gaps: map[accountNonce]queue{}, lines: map[line]queue{},
 		lined: map[account]int{}, byClient: map[uint32]occupancy{}, byID: map[common.Hash]queue{},
+		byNonce: map[accountNonce]queue{},
 	}
 }
 
@@ -222,6 +226,10 @@ func (room *waitingRoom) add(w *waiter) {
 	for _, id := range w.ids {
 		room.byID[id] = room.byID[id].with(w)
 	}
+	for i := range w.request.Txs {
+		nonce := nonceOf(&w.request.Txs[i])
+		room.byNonce[nonce] = room.byNonce[nonce].with(w)
+	}
 	room.occupy(1, &w.request)
 }
 
@@ -258,6 +266,9 @@ func (room *waitingRoom) set(w *waiter, next cause) {
 		for _, id := range w.ids {
 			removeFrom(room.byID, id, w)
 		}
+		for i := range w.request.Txs {
+			removeFrom(room.byNonce, nonceOf(&w.request.Txs[i]), w)
+		}
 		room.occupy(-1, &w.request)
 	}
 }
@@ -290,7 +301,7 @@ func (room *waitingRoom) noteAdmitted(tx *ethtx.Tx) {
 	if len(room.gaps) == 0 {
 		return
 	}
-	for _, w := range slices.Clone(room.gaps[gap{accountOf(tx), tx.Nonce + 1}]) {
+	for _, w := range slices.Clone(room.gaps[accountNonce{accountOf(tx), tx.Nonce + 1}]) {
 		room.set(w, cause{State: ready})
 	}
 }

@@ -29,8 +29,8 @@ func (v *View) Waiting() (count int, anyIsReady bool) { return v.state.Book.Wait
 func (v *View) Reserved() uint256.Int                 { return v.state.Book.Reserved() }
 func (v *View) Work() admission.Work                  { return v.state.Book.Work() }
 func (v *View) Outstanding(unixMs int64) uint64       { return v.state.Book.Outstanding(unixMs) }
-func (v *View) HasExpiryIn(e *admission.Entry, fromMs, toMs uint64) bool {
-	return v.state.Book.HasExpiryIn(e, fromMs, toMs)
+func (v *View) HasExpiryIn(e *admission.Entry, fromMs, toMs uint64, leads ...admission.ClockLead) bool {
+	return v.state.Book.HasExpiryIn(e, fromMs, toMs, leads...)
 }
 
 // One chain.

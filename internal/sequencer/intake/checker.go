@@ -35,6 +35,9 @@ const checkers = 2
 
 // A Checker checks the frames of a real node.
 type Checker struct {
+	// HasRelease6 is protocol.Heartbeat.HasRelease6 of this replica.
+	HasRelease6 atomic.Bool
+
 	node    *node.Node
 	sharing func() load.Level // may be called on any goroutine
 	latency prometheus.Observer
@@ -82,6 +85,8 @@ type parsedFrame struct {
 	named        []txNames // one for each of txs
 	// needsQuickChain is set if a request has a MaxBlocksAhead of 0, which only a quick chain can meet.
 	needsQuickChain bool
+	// needsRelease6 is set if a request does.
+	needsRelease6 bool
 }
 
 // txNames are what a gateway says of a transaction.
@@ -99,6 +104,11 @@ func (c *Checker) Receive(gateway string, messages []any) []any {
 			continue
 		}
 		f := c.parse(submit.Requests)
+		if f.needsRelease6 && !c.HasRelease6.Load() { // A replica of release 5 could not read it.
+			c.free(f)
+			messages[i] = nil
+			continue
+		}
 		f.gateway = gateway
 		f.takeHints(submit.Hints)
 		f.checkForm(c.node.Net.Current())
@@ -263,7 +273,7 @@ func (c *Checker) Check(frames [][]byte) *Check {
 // may join it to the next frame, which could complete a request that nobody has checked.
 func (c *Checker) parse(frame []byte) *parsedFrame {
 	f := c.buffers.Get().(*parsedFrame)
-	f.arrived, f.txs, f.named, f.needsQuickChain = time.Now(), f.txs[:0], f.named[:0], false
+	f.arrived, f.txs, f.named, f.needsQuickChain, f.needsRelease6 = time.Now(), f.txs[:0], f.named[:0], false, false
 	in := wire.Reader{Rest: frame}
 	for f.requestCount = 0; in.More(); f.requestCount++ {
 		if f.requestCount == protocol.MaxFrameRequests {
@@ -273,6 +283,7 @@ func (c *Checker) parse(frame []byte) *parsedFrame {
 		protocol.ReadRequest(&in, &f.request)
 		f.txs = append(f.txs, f.request.Txs...)
 		f.needsQuickChain = f.needsQuickChain || (len(f.request.Txs) > 0 && f.request.MaxBlocksAhead == 0)
+		f.needsRelease6 = f.needsRelease6 || f.request.NeedsRelease6()
 	}
 	for i := range f.txs {
 		f.named = append(f.named, txNames{f.txs[i].Hash, f.txs[i].From})

@@ -109,3 +109,15 @@ func BenchmarkCheckFrame(b *testing.B) {
 		}
 	}
 }
+
+func TestARequestOfRelease6StaysOutOfAnOlderLog(t *testing.T) {
+	g := genesis.Default(time.Now())
+	r := &protocol.Request{Txs: []ethtx.Tx{decodedTransfer(t, g.Chains[0].ChainID)}, MaxBlocksAhead: 1, ExpiresAtMs: 1, GatewayLeadMs: 1}
+	for _, hasRelease6 := range []bool{false, true} {
+		c := newWaryChecker(g)
+		c.HasRelease6.Store(hasRelease6)
+		if kept := c.Receive("gateway", []any{&protocol.Submit{Requests: protocol.AppendRequest(nil, r)}}); (len(kept) == 1) != hasRelease6 {
+			t.Errorf("with release 6 %t, %d frames are kept", hasRelease6, len(kept))
+		}
+	}
+}

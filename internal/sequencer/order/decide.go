@@ -207,7 +207,7 @@ func (d *Decider) isLate(now time.Time, source *heldEntry) bool {
 	}
 	return slices.ContainsFunc(d.keeper.held, func(held *heldEntry) bool {
 		return held.windowSource == source &&
-			d.book.HasExpiryIn(held.Entry, source.TimeMs, uint64(now.UnixMilli()))
+			d.book.HasExpiryIn(held.Entry, source.TimeMs, uint64(now.UnixMilli()), source.ClockLeads...)
 	})
 }
 

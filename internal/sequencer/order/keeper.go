@@ -157,7 +157,7 @@ func (k *Keeper) decideEntry(held *heldEntry) {
 	held.Windows = held.windowSource.Windows
 	held.Stale = held.windowSource.Stale
 	held.Restarting = held.windowSource.Restarting
-	held.TimeMs = held.windowSource.TimeMs
+	held.TimeMs, held.ClockLeads = held.windowSource.TimeMs, held.windowSource.ClockLeads
 	k.state.Decided = held.at
 	k.state.IsPartlyDecided = held.windowSource != held
 	mayRefuseLogged := held.DecidesRequests() && (held.windowSource != held || held.at.Term > k.state.RefusalBasis.Term)

@@ -140,6 +140,9 @@ func (p *Proposer) NewEntry(now time.Time) *admission.Entry {
 		entry.Registry = g.Registry()
 	}
 	entry.Restarting = p.windows.Restarting(now, p.cache.Windows())
+	if entry.Rules >= admission.Rules11 {
+		entry.ClockLeads = p.windows.ClockLeads(now, p.cache.Windows())
+	}
 	return entry
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 )
@@ -24,6 +25,8 @@ type ErrorData struct {
 	ExpectedNonce hexutil.Uint64 `json:"expectedNonce"`
 	MinGasPrice   hexutil.Uint64 `json:"minGasPrice"`
 	LimitsPassed  bool           `json:"limitsPassed,omitempty"`
+	// NonceUnknown says that a nonce_too_low has no expectedNonce.
+	NonceUnknown bool `json:"-"`
 	// TxHash is sent in place of the whole object, in the timeout error of EIP-7966.
 	TxHash common.Hash `json:"-"`
 	// Revert is sent in place of the whole object with CodeReverted. It is what the contract returned, in 0x-hex.
@@ -56,7 +59,9 @@ func (d *ErrorData) UnmarshalJSON(text []byte) error {
 		return json.Unmarshal(text, &d.ExpectedNonce)
 	}
 	type object ErrorData
-	return json.Unmarshal(text, (*object)(d))
+	err := json.Unmarshal(text, (*object)(d))
+	d.NonceUnknown = d.Reason == refusal.NonceTooLow.String() && !fastjson.Exists(text, "expectedNonce")
+	return err
 }
 
 // Error returns the message that the server sent.
@@ -70,6 +75,7 @@ func (e *Error) Unwrap() error {
 				Reason:        reason,
 				ChainID:       uint64(e.Data.ChainID),
 				ExpectedNonce: uint64(e.Data.ExpectedNonce),
+				NonceUnknown:  e.Data.NonceUnknown,
 				MinGasPrice:   uint64(e.Data.MinGasPrice),
 			}
 		}

@@ -90,9 +90,25 @@ func (u *users) limit(r *request) {
 	limit := time.Now().Add(rand.N(anyOf(50*time.Millisecond, 3*time.Second))).UnixMilli()
 	if chainID := r.txs[0].ChainId().Uint64(); rand.N(2) == 0 {
 		last := 1 + u.Genesis.BlockAt(u.Genesis.ChainByID(chainID), limit)
-		r.limits.Blocks = []blockLimit{{hexutil.Uint64(chainID), hexutil.Uint64(last)}}
+		r.limits.Blocks = []blockLimit{{ChainID: hexutil.Uint64(chainID), Max: hexutil.Uint64(last)}}
+		if limit%3 != 0 {
+			r.date()
+		}
 	} else {
 		r.limits.ExpiresAtMs = hexutil.Uint64(limit)
+	}
+}
+
+// date gives a request with a last block a first one: that of its sender's last promise, if that was for the same chain.
+func (r *request) date() {
+	if r.sender.last == nil {
+		return
+	}
+	limit := &r.limits.Blocks[0]
+	for _, leg := range r.sender.last.receipts[0].Promise.Legs {
+		if leg.ChainID == uint64(limit.ChainID) && uint64(leg.BlockNumber) <= uint64(limit.Max) {
+			limit.Min, r.datedBy = hexutil.Uint64(leg.BlockNumber), r.sender.last
+		}
 	}
 }
 

@@ -20,7 +20,6 @@ const (
 	slowNonceCheck     knownBug = 1601
 	slowAfterSettling  knownBug = 1602
 	newcomerIsAwaited  knownBug = 1850
-	expiryIsInDoubt    knownBug = 1902
 )
 
 // A ceiling bounds how often a known bug may show, so that a new cause cannot hide behind it.
@@ -40,7 +39,6 @@ var ceilings = map[knownBug]ceiling{
 	slowNonceCheck:     {0.012, userCount},
 	slowAfterSettling:  {0.005, 2 * userCount},
 	newcomerIsAwaited:  {0.025, 2},
-	expiryIsInDoubt:    {0.03, 2 * userCount},
 }
 
 // mostSeeds returns how many of some seeds may show the bug. Chance alone exceeds that less than once in 10,000 runs.

@@ -13,6 +13,7 @@ import (
 // These bugs explain no violation. They only name scripts.
 const (
 	witnessesAreAwaited   = 1852
+	expiryIsInDoubt       = 1902
 	removedChainIsAwaited = 1941
 	muteChainLeaves       = 1942
 	resendFindsDamage     = 1943
@@ -128,9 +129,18 @@ func (w *world) loseUnsentLegs() {
 }
 
 func (w *world) expireAfterAnOverride() {
-	if w.loseUnsentLegs(); w.settle() {
-		r := w.users.compose(w.users.all[0], w.of(config.ChainRole)[:1], anyAmount())
+	if w.loseUnsentLegs(); !w.settle() {
+		return
+	}
+	sender, chain := w.users.all[0], w.of(config.ChainRole)[:1]
+	w.users.pay(sender, chain)
+	for _, isDated := range []bool{false, true} {
+		r := w.users.compose(sender, chain, anyAmount())
 		r.limits.ExpiresAtMs = hexutil.Uint64(time.Now().Add(-time.Second).UnixMilli())
+		if isDated {
+			r.limits.Blocks = []blockLimit{{ChainID: hexutil.Uint64(chain[0].chainID()), Max: 1 << 30}}
+			r.date()
+		}
 		w.users.sendUntilDecided(r)
 	}
 }

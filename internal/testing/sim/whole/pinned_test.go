@@ -62,7 +62,7 @@ func TestAnOverrideDropsNoLeg(t *testing.T) {
 }
 
 func TestARequestThatExpiresAfterAnOverrideIsToldSo(t *testing.T) {
-	knownbug.Expect(t, 1902, playPinned(t, expiryIsInDoubt))
+	passPinned(t, expiryIsInDoubt, 2, expiredAfterAnOverride)
 }
 
 func TestMembersElectOnceTheAbsentWitnessesAreWaived(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/promise"
@@ -47,6 +48,8 @@ func (p *promises) trustSigner(address string) {
 
 func (p *promises) wasOverriddenSince(m moment) bool { return p.overriddenAt > m }
 
+const expiredAfterAnOverride = "requests that expired after an override"
+
 // repeatWindow is for how long a request keeps its promise.
 const repeatWindow = time.Minute
 
@@ -71,10 +74,7 @@ func (p *promises) noteFailure(r *request, err error) {
 		j.violate(samePromise, "a request had promise %d, and then got: %v", r.receipts[0].Promise.Sequence, err)
 	case reason == "unknown_chain" && p.net.isLeaving(r):
 	case reason == "pruned" && p.net.isLeaving(r) && (len(p.net.departed) > 0 || p.wasOverriddenSince(0)):
-	case reason == "pruned" && r.hasLimits() && p.net.Genesis.Succession != nil && p.wasOverriddenSince(r.sent):
-		// A successor cannot rule out that its predecessor admitted the request, as "expired" would.
-	case reason == "pruned" && r.hasLimits() && p.followsAnOverride(r):
-		j.expect(expiryIsInDoubt, validAnswers, "a request that came after an override got: %v", err)
+	case reason == "pruned" && r.hasLimits() && refusalIn(err).LimitsPassed && p.mayBeInALostLog(r):
 	case r.paysVault() && r.mustBeRefused:
 		if reason != "unsupported" {
 			j.violate(validAnswers, "an unannounced deposit got %s: %v", reason, err)
@@ -85,24 +85,21 @@ func (p *promises) noteFailure(r *request, err error) {
 		if reason != "bundle_required" && !(saysNonceIsTaken && p.mayHaveLostANonce(r)) {
 			j.violate(validAnswers, "a hijacked request got %s: %v", reason, err)
 		}
-	case reason == "expired" && r.hasLimits():
-		r.hasExpired = !p.wasOverriddenSince(r.sent)
+	case reason == "expired" && r.hasLimits() && len(r.receipts) == 0:
+		if r.hasExpired = true; p.wasOverriddenSince(0) {
+			j.counts[expiredAfterAnOverride]++
+		}
 	case !slices.Contains(fitting, reason) && !(r.mustBeRefused && reason == "insufficient_funds"):
 		j.violate(validAnswers, "a sound request got %s: %v", reason, err)
 	}
 }
 
-// followsAnOverride reports whether a request was sent less than a grace period after an override, by any node's clock.
-func (p *promises) followsAnOverride(r *request) bool {
-	window := time.Duration(int64(p.net.Genesis.GraceBlocks)*p.net.Genesis.SettlementBlockMs) * time.Millisecond
-	metWrongClock := func(order *incident) bool { // The book's time stays ahead until the clocks have caught up with it.
-		return order.harm == ordered &&
-			slices.ContainsFunc(p.net.during(order.began-maxClockSkew, order.settled), func(i *incident) bool { return i.harm == misled })
+// mayBeInALostLog reports whether no node can rule out that a log before an override or a recovery has admitted a request.
+func (p *promises) mayBeInALostLog(r *request) bool {
+	if r.datedBy == nil {
+		return p.wasOverriddenSince(0)
 	}
-	if slices.ContainsFunc(p.net.during(r.sent-window-maxClockSkew, p.net.now()), metWrongClock) {
-		window += maxClockSkew
-	}
-	return p.wasOverriddenSince(max(0, r.sent-window))
+	return p.wasOverriddenSince(r.datedBy.sent)
 }
 
 // mayHaveLostANonce reports whether another request, which may have been admitted, has one of a request's nonces.
@@ -164,7 +161,8 @@ func (p *promises) notePromise(r *request, promised *promise.Promise, source str
 		isRight = isRight && promised.Legs[i].TxHash == tx.Hash() && promised.Legs[i].ChainID == tx.ChainId().Uint64()
 	}
 	for _, limit := range r.limits.Blocks {
-		isRight = isRight && uint64(promised.Legs[0].BlockNumber) <= uint64(limit.Max)
+		block := hexutil.Uint64(promised.Legs[0].BlockNumber)
+		isRight = isRight && limit.Min <= block && block <= limit.Max
 	}
 	if !isRight || promised.Penalty.CmpBig(p.penaltyOf(r)) != 0 || r.mustBeRefused || r.hasExpired {
 		j.violate(validAnswers, "the request of %v should not have got %+v", r.sent, promised)

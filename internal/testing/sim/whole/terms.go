@@ -75,7 +75,7 @@ func (u *users) bind(r *request) *request {
 		leg.Digest = types.LatestSignerForChainID(tx.ChainId()).Hash(types.NewTx(withKey(tx, common.Hash{})))
 		for _, limit := range r.limits.Blocks {
 			if uint64(limit.ChainID) == tx.ChainId().Uint64() {
-				leg.MaxBlock = promise.BlockNumber(limit.Max)
+				leg.MinBlock, leg.MaxBlock = promise.BlockNumber(limit.Min), promise.BlockNumber(limit.Max)
 			}
 		}
 		bundle.Legs = append(bundle.Legs, leg)

@@ -35,11 +35,14 @@ const (
 type refusal struct {
 	Reason                 string
 	ChainID, ExpectedNonce hexutil.Uint64
+	LimitsPassed           bool
+	NonceUnknown           bool `json:"-"`
 }
 
 func refusalIn(err error) (r refusal) {
 	if answer, ok := errors.AsType[*rpcclient.Error](err); ok {
 		_ = json.Unmarshal(must(json.Marshal(answer.Data)), &r) // Data of another form gives no reason.
+		r.NonceUnknown = answer.Data.NonceUnknown
 	}
 	return r
 }
@@ -95,6 +98,8 @@ type request struct {
 	wasCalledBroken bool
 	// hasExpired is set by the one refusal that speaks of all attempts.
 	hasExpired bool
+	// datedBy is an earlier request, whose promised block this one names as its min, or nil.
+	datedBy *request
 	// isFromWallet is set if the first attempt was eth_sendRawTransaction.
 	isFromWallet bool
 	// hadNoAnswer is set by an attempt that got neither a receipt nor a refusal.
@@ -132,6 +137,7 @@ type limits struct {
 
 type blockLimit struct {
 	ChainID hexutil.Uint64 `json:"chainId"`
+	Min     hexutil.Uint64 `json:"min,omitempty"`
 	Max     hexutil.Uint64 `json:"max"`
 }
 
@@ -247,6 +253,9 @@ func (u *users) obtain(sender *user, legs nodes, givesUp func() bool) (wait, err
 			return waited, nil
 		case givesUp():
 			return waited, err
+		case refused.NonceUnknown:
+			time.Sleep(retryPause)
+			continue
 		}
 		u.noteNonce(sender, uint64(refused.ChainID), uint64(refused.ExpectedNonce))
 		sender.nonces[uint64(refused.ChainID)] = uint64(refused.ExpectedNonce)

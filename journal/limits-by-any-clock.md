@@ -1,0 +1,62 @@
+# A request's limits hold by every clock, and across an override
+
+Decided for release 6, and still so. Any clock can keep a request from being admitted, and only the book's own time makes that
+final. After an override, only a first block dates a request. `maxBlocksAhead` keeps an allowance, of 300 ms.
+
+## Expiry (bug 2161)
+
+The book's time was the leader's, held between two seals of the chains. So a slow leader admitted a request up to a slot late,
+and one that was an hour ahead was not believed at all. The mistake was to look for the right clock. A refusal that may pass
+needs no right clock, and only the final one does.
+
+| option | verdict |
+| --- | --- |
+| Read the chains' clocks from the block windows, with no new field. | A window gives the time only to within a slot, and a cut-off of up to 4 s. Not built. |
+| The gateway lowers `expiresAtMs` by its lead. | That changes a bound bundle's hash, and `expired` would speak of another limit. Not built. |
+| The gateway checks its clock once, before it forwards. | A request can then wait for 8.5 s in the book, or 5 s in a failover. Not built. |
+| The gateway alone stamps the lead of all clocks. | The stamp is relative to one leader, and the next may be the slow one. Not built. |
+| **The entry names the chains that are ahead of the leader, and the request its gateway's lead.** | Chosen. |
+
+Both are left out up to 20 ms, so a network whose clocks agree writes the same bytes as before. A chain's lead counts only for
+requests with a leg there, so a lying chain harms no other (G26). The gateway's lead includes a heartbeat's way to it, so a
+distant gateway refuses a little early. A slow commit is placed anew once any of these clocks passes an expiry.
+
+What remains has no cure: if all of them are slow, every node gets the same inputs as at an earlier time.
+
+## `expired` after an override (bug 1902)
+
+`expired` says that no copy was ever admitted, and an override may have lost one. Release 5 guessed that a request is first sent
+at most a grace period before its limits end. That was false for a distant expiry, and made new requests `pruned` for 30 s.
+
+Nothing in a request says when it was first sent, but `min` says where it could have landed. The override closes every block
+that the lost log could have promised. So a `min` beyond those, on any one chain, proves that the lost log has not admitted it.
+The book already stores those blocks, and the outcome already had a field for the doubt. The same proof lets the book vouch for
+`expired` without an oracle again (bug 2125).
+
+The cost is that a request without a `min` gets `pruned` with `limitsPassed` for good on such a network. The simulation's judge lost its
+window of time, and now takes every `expired` as final, also across an override.
+
+## A repeat after an override (G6)
+
+The new log has no trace of a lost request, so its repeat is the same bytes as a first attempt. To refuse it is to refuse every
+wallet's transaction. So it may get a second promise, if all its legs missed. A `max` within the lost log's reach prevents that.
+
+## The allowance of `maxBlocksAhead` (bug 1333)
+
+The plan was to drop the second that a request gets for its way into the book, at the cost of "true refusals". We had not counted
+them. A quarter of the bench's requests accept only the next block. Each run is on three cores of a busy host.
+
+| allowance | refused of 44,919, at 1,500 a second with no fault | `TestARollingRestartRefusesAndBreaksNothing` |
+| --- | --- | --- |
+| none | 21 | failed in 3 runs of 6 |
+| 50 ms | 0; an earlier trial had 26 of 3,600 on a busier host | not run |
+| **300 ms** | 0 | passed in 5 runs of 5 |
+| 1 s, as before | not run | |
+
+A request that arrives just before a cut-off must be either refused or counted from the next block. G30 to G32 promise that
+nothing is refused, so an allowance stays. 300 ms is the delay at which a chain is refused anyway, so a host that stalls for longer
+already fails those guarantees. Whoever prefers the refusal names `max`, as both clients do. To try no allowance, set
+`transitAllowance` to 0.
+
+One design would be exact and refuse nothing: the leader closes a block only once every gateway has sent what arrived before
+the cut-off. It lets one slow gateway move every cut-off, and was not built.
