@@ -5,9 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
-
-	"github.com/alecthomas/kong"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admin"
@@ -67,29 +64,6 @@ func (c *handOverCmd) Run(ctx context.Context, parent *adminCmd) error {
 	leader, err := operator.HandOver(ctx, c.To)
 	if err == nil {
 		fmt.Printf("%s leads, in epoch %d.\n", leader.Name, leader.Epoch)
-	}
-	return err
-}
-
-// pauseCmd implements both pause and resume, and tells them apart by the name of the selected command.
-type pauseCmd struct {
-	Chain string `arg:"" help:"The chain's name."`
-}
-
-func (c *pauseCmd) Run(ctx context.Context, parent *adminCmd, command *kong.Context) error {
-	network, err := loadNetwork(parent.configDir())
-	if err != nil {
-		return err
-	}
-	operator, err := admin.New(network)
-	if err != nil {
-		return err
-	}
-	verb := command.Selected().Name
-	if err = operator.Pause(ctx, c.Chain, verb == "pause"); err == nil {
-		done := config.PauseNote{Paused: verb == "pause", TimeMs: time.Now().UnixMilli()}
-		note(network, func(n *config.Notes) { n.Pauses[c.Chain] = done })
-		fmt.Printf("Promises on %s are %sd.\n", c.Chain, verb)
 	}
 	return err
 }

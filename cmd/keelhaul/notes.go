@@ -1,17 +1,13 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/record"
 )
@@ -60,28 +56,4 @@ func withoutLast[T comparable](list []T, unwanted T) []T {
 		}
 	}
 	return list
-}
-
-// notePauses notes the pauses that the leader shows, which may have been ordered by an earlier release or from another directory,
-// and the end of each noted one. It reports whether it has changed the notes.
-func notePauses(notes *config.Notes, overview *monitor.Overview) (hasChanged bool) {
-	for _, chain := range overview.Chains {
-		noted := notes.Pauses[chain.Name]
-		if (chain.Paused || (noted.Paused && chain.Accepting)) && noted.TimeMs < overview.TimeMs {
-			notes.Pauses[chain.Name], hasChanged = config.PauseNote{Paused: chain.Paused, TimeMs: overview.TimeMs}, true
-		}
-	}
-	return hasChanged
-}
-
-// noteChangedPauses asks the nodes for the pauses, which no backup holds. It writes the notes only if they change.
-func noteChangedPauses(ctx context.Context, network *config.Network) {
-	askedMs := time.Now().UnixMilli()
-	overview := monitor.New(network, 2*time.Second).Poll(ctx)
-	overview.TimeMs = askedMs // A command that ends during the poll knows better.
-	if notes, err := network.ReadNotes(disk.OS); err == nil && notePauses(notes, overview) {
-		if err := network.Note(func(n *config.Notes) { notePauses(n, overview) }); err != nil {
-			fmt.Fprintf(os.Stderr, "%s was not updated, so a recovery may not know which chains are paused: %v\n", config.NotesFile, err)
-		}
-	}
 }

@@ -39,8 +39,9 @@ func (*finishUpgradeCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if err := nodes.AwaitLatestRules(ctx); err != nil {
 		return err
 	}
-	overview = nodes.Poll(ctx)
-	note(s.Network, func(n *config.Notes) { notePauses(n, overview) })
+	if err := noteAllPauses(ctx, s.Network); err != nil {
+		return fmt.Errorf("release %d is in force, but the pauses are not noted; mend that, and run this command again: %w", release, err)
+	}
 	fmt.Printf("Release %d is in force. No node can go back to an earlier one.\n", release)
 	fmt.Println("Now run keelhaul backup. An older backup lacks the cashbook's list of paid promises, so a recovery from it knows less.")
 	return nil

@@ -16,7 +16,7 @@ func (h *nodeHost) registerChainMetrics() {
 	h.chainFlag("chain_accepting", "1 if this replica leads and makes promises on the chain.",
 		func(s *Sequencer, chain int) bool { return s.chainHealth(chain).Accepting })
 	h.chainFlag("chain_paused", "1 if the operator has paused the chain.",
-		func(s *Sequencer, chain int) bool { return s.book.Paused(chain) })
+		func(s *Sequencer, chain int) bool { return s.eras.IsPaused(chain) })
 	h.chainGauge("ordinary_budget_used_ratio",
 		"The part of the chain's budget for ordinary penalties that is open or lately lost.",
 		func(s *Sequencer, chain int) float64 {

@@ -35,7 +35,7 @@ func (c *counters) countLeaderChange(epoch promise.Epoch, hasCaughtUp bool) {
 // The rest of this file runs only when someone asks for /status or /metrics.
 
 func (s *Sequencer) chainHealth(chain int) api.ChainHealth {
-	health := api.ChainHealth{Name: s.book.Genesis().Chains[chain].Name, Paused: s.book.Paused(chain)}
+	health := api.ChainHealth{Name: s.book.Genesis().Chains[chain].Name, Paused: s.eras.IsPaused(chain)}
 	if status := s.chains.Status(s.now, chain); status.Known {
 		health.DelayMs = &status.DelayMs
 	}

@@ -29,7 +29,7 @@ type Notes struct {
 	Discarded []common.Address `json:"discarded,omitempty"`
 	// Release is the latest whose start was ordered.
 	Release genesis.Release `json:"release,omitempty"`
-	// Pauses has the last confirmed pause or resume of each chain, by its name.
+	// Pauses has the last ordered pause, or confirmed resumption, of each chain, by its name.
 	Pauses map[string]PauseNote `json:"pauses,omitempty"`
 	// Deposits has the operator nonce of each deposit, by the hash of the transfer that pays it.
 	Deposits map[common.Hash]uint64 `json:"deposits,omitempty"`

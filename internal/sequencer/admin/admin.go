@@ -67,23 +67,11 @@ func (o *Operator) sendToAll(ctx context.Context, request sequencer.AdminRequest
 	failures := make([]error, len(names))
 	var requests sync.WaitGroup
 	for i, name := range names {
-		requests.Go(func() { statuses[i], failures[i] = o.send(ctx, request, name) })
+		requests.Go(func() { statuses[i], failures[i] = request.Send(ctx, o.transport, name) })
 	}
 	requests.Wait()
 	isEmpty := func(status sequencer.AdminStatus) bool { return status.Name == "" }
 	return slices.DeleteFunc(statuses, isEmpty), errors.Join(failures...)
-}
-
-// send sends a request to one replica. During an upgrade that may be of release 4, which takes no signed order. Settlement
-// needs none until the upgrade is finished.
-func (o *Operator) send(ctx context.Context, request sequencer.AdminRequest, to string) (sequencer.AdminStatus, error) {
-	status, err := request.Send(ctx, o.transport, to)
-	if err == nil || request.Override == nil {
-		return status, err
-	}
-	unsigned := *request.Override
-	unsigned.Signature = nil
-	return sequencer.AdminRequest{Override: &unsigned}.Send(ctx, o.transport, to)
 }
 
 // awaitRunningReplicas is pollStatuses, but asks again for a while if a replica does not answer, unless that replica is
@@ -149,8 +137,9 @@ func (o *Operator) HandOver(ctx context.Context, to string) (sequencer.AdminStat
 	return next, nil
 }
 
-// Pause stops new promises on a chain, or lets them resume.
-func (o *Operator) Pause(ctx context.Context, chain string, paused bool) error {
+// Pause stops new promises on a chain, or lets them resume. It calls prepare just before the order leaves, and gives up
+// if that fails.
+func (o *Operator) Pause(ctx context.Context, chain string, paused bool, prepare func() error) error {
 	if _, hasNode := o.network.Node(chain); hasNode && o.network.Current().ChainByName(chain) < 0 {
 		if err := registry.Fetch(ctx, o.network); err != nil {
 			return fmt.Errorf("ask settlement for the chains: %w", err)
@@ -162,6 +151,9 @@ func (o *Operator) Pause(ctx context.Context, chain string, paused bool) error {
 	}
 	leader, err := o.awaitLeader(ctx, 0, leaderWait)
 	if err != nil {
+		return err
+	}
+	if err := prepare(); err != nil {
 		return err
 	}
 	request := sequencer.AdminRequest{Pause: &admission.Pause{Chain: uint8(index), Paused: paused}}

@@ -1,6 +1,8 @@
 package epochs
 
 import (
+	"slices"
+
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/book"
@@ -95,4 +97,13 @@ func (v *View) pausedChains() (ids []uint64) {
 		}
 	}
 	return ids
+}
+
+// IsPaused reports whether the operator has paused a chain. The pauses of a log that an override has ended reach the
+// book only with the next log's first entry.
+func (v *View) IsPaused(chain int) bool {
+	if v.book.OverridePending() {
+		return slices.Contains(v.known.Held.Paused, v.book.Genesis().Chains[chain].ChainID)
+	}
+	return v.book.Paused(chain)
 }
