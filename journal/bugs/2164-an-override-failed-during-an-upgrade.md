@@ -8,4 +8,4 @@
 - **Fix:** A sequencer that fails the signed order gets it without the signature. After `finish-upgrade`, settlement
   ignores such an order.
 - **Cost:** None.
-- **Test:** `TestSequencersOfTheReleaseBeforeCanBeOverridden`, which failed before the fix.
+- **Test:** One that failed before the fix. Both went with release 6, whose tool cannot reach a sequencer of release 4.

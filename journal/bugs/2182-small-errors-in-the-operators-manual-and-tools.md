@@ -10,5 +10,5 @@
 - **Fix:** `waive` does not count replicas that take no waiver, though it still fails if none of a role does. `recover
   apply` refuses that `--out`. Links are followed, the mark is skipped, and the skipped node is named. The manual is
   corrected.
-- **Test:** `TestReplicasOfRelease4DoNotFailAWaiver`, `TestASecondRecoveryNeedsAnotherDirectory`,
+- **Test:** `TestAWaiverSucceedsOnlyIfMostReplicasHaveALeader`, `TestASecondRecoveryNeedsAnotherDirectory`,
   `TestAnEditFollowsALinkToTheTopology`, `TestNotesMayHaveAByteOrderMark`

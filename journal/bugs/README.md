@@ -926,7 +926,7 @@ The command removes the last three from a bug that is no longer open.
 | 1965 | [After a full disk, the retry of `backup` was refused with "not empty"](1965-backup-refuses-its-retry.md) | fixed |
 | 1966 | [A key that was drawn and never registered could not be retired](1966-unregistered-key-cannot-be-retired.md) | fixed |
 | 1967 | [A successor's plan said that no verdict would be lost](1967-plan-hides-lost-verdicts.md) | fixed |
-| 1968 | [A successor from a backup reopened a chain that release 4's tool had paused](1968-pause-of-release-4-has-no-note.md) | partly fixed |
+| 1968 | [A successor from a backup reopened a chain that release 4's tool had paused](1968-pause-of-release-4-has-no-note.md) | fixed |
 | 1980 | [The twin that lacks a leg seals an empty block before its deadline](1980-the-twin-that-lacks-a-leg-seals-an.md) | fixed |
 | 1981 | [A rebuild drops the legs that a chain has acknowledged](1981-a-rebuild-drops-the-legs-that-a-chain.md) | fixed |
 | 1982 | [A gateway's first filter gets `outcome_unknown` on a healthy network](1982-a-gateways-first-filter-gets-outcomeunknown-on-a.md) | fixed |
@@ -984,7 +984,7 @@ The command removes the last three from a bug that is no longer open.
 | 2148 | [A successor called a promise honored whose deadline the old record showed as missed](2148-successor-honors-a-missed-deadline.md) | fixed |
 | 2150 | [A successor took a guarantor's returned surety](2150-successor-takes-a-returned-surety.md) | fixed |
 | 2151 | [The refund of a set-off was cut by a payout that had another source](2151-later-payout-cuts-a-refund.md) | fixed |
-| 2152 | [A successor pauses a chain that release 4's tool has resumed](2152-ended-pause-comes-back.md) | open |
+| 2152 | [A successor pauses a chain that release 4's tool has resumed](2152-ended-pause-comes-back.md) | fixed |
 | 2153 | [A finished withdrawal counts twice in a successor if the operator has paid it on](2153-withdrawal-paid-on-counts-twice.md) | open |
 | 2154 | [A successor returns a balance that was paid out, if lost balances settled that payout](2154-late-balance-repeats-a-settled-payout.md) | open |
 | 2160 | [A clock that is set back made an old proof count as new](2160-a-clock-that-is-set-back-made-an.md) | fixed |
@@ -1002,6 +1002,8 @@ The command removes the last three from a bug that is no longer open.
 | 2182 | [Small errors in the operator's manual and tools](2182-small-errors-in-the-operators-manual-and-tools.md) | fixed |
 | 2280 | [A quiet subscription was cut behind a proxy](2280-a-quiet-subscription-dies-behind-a-proxy.md) | fixed |
 | 2281 | [An estimate without a block ignored its sender's promised call](2281-the-default-estimate-was-not-pending.md) | fixed |
+| 2320 | [A pause that was ordered while settlement was down had no note](2320-an-unconfirmed-pause-has-no-note.md) | fixed |
+| 2321 | [Without a leader, a backup could note a pause that had ended](2321-a-backup-notes-an-ended-pause-from-a-follower.md) | fixed |
 | 2360 | [After a renewal, Node.js and Python rejected the gateway](2360-renewed-certificate-fails-in-openssl.md) | fixed |
 | 2361 | [The alert on finality fired for a healthy chain with a short slot](2361-finality-alert-on-a-quick-chain.md) | fixed |
 | 2362 | [`eth_syncing` was false while reads were refused](2362-not-syncing-while-geth-is-behind.md) | fixed |

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -58,9 +57,6 @@ func (t *Transport) fetch(ctx context.Context, peer config.Node, name string, ar
 }
 
 const notOffered = "this node does not offer that"
-
-// IsNotOffered reports whether Fetch has failed because the peer lacks the transfer. Only an error's text crosses the wire.
-func IsNotOffered(err error) bool { return err != nil && strings.Contains(err.Error(), notOffered) }
 
 // serveTransfer runs the transfer that the hello names, and then tells the peer whether it succeeded.
 func (t *Transport) serveTransfer(conn *stripedConn, peer config.Node, h hello) error {

@@ -144,20 +144,3 @@ func TestAnOverrideWaitsForASequencerThatIsStarting(t *testing.T) {
 		t.Errorf("the error is %v", err)
 	}
 }
-
-func TestSequencersOfTheReleaseBeforeCanBeOverridden(t *testing.T) {
-	t.Parallel()
-	operator := operatorOfReplicas(t, func(request *sequencer.AdminRequest, status *sequencer.AdminStatus) error {
-		switch order := request.Override; {
-		case order == nil:
-		case order.Signature != nil:
-			return errors.New("unknown field")
-		default:
-			status.Serving, status.Log = true, order.Replaces+1
-		}
-		return nil
-	})
-	if leader, err := operator.Override(t.Context()); err != nil || !leader.Serving {
-		t.Errorf("the error is %v", err)
-	}
-}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/platform/waiver"
 )
 
@@ -73,19 +72,11 @@ func (o *Operator) sendWaiver(ctx context.Context, leave waiver.Waiver, role con
 	return unlessMostSucceed(failures)
 }
 
-// unlessMostSucceed joins the replicas' results, unless most are nil. It does not count those of release 4, which take no
-// waiver.
+// unlessMostSucceed joins the replicas' results, unless most are nil.
 func unlessMostSucceed(results []error) error {
-	lead := 0
-	for _, err := range results {
-		if err == nil {
-			lead++
-		} else if !transport.IsNotOffered(err) {
-			lead--
-		}
-	}
-	if lead > 0 {
+	failures := slices.DeleteFunc(slices.Clone(results), func(err error) bool { return err == nil })
+	if 2*len(failures) < len(results) {
 		return nil
 	}
-	return errors.Join(results...)
+	return errors.Join(failures...)
 }

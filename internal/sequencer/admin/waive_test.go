@@ -5,12 +5,12 @@ import (
 	"testing"
 )
 
-func TestReplicasOfRelease4DoNotFailAWaiver(t *testing.T) {
-	old, leaderless := errors.New("fetch: this node does not offer that"), errors.New("no leader")
-	if err := unlessMostSucceed([]error{nil, nil, old, old}); err != nil {
+func TestAWaiverSucceedsOnlyIfMostReplicasHaveALeader(t *testing.T) {
+	leaderless := errors.New("no leader")
+	if err := unlessMostSucceed([]error{nil, nil, leaderless}); err != nil {
 		t.Error(err)
 	}
-	for _, results := range [][]error{{old, old, old}, {nil, leaderless, old, old}, {nil, nil, leaderless, leaderless}} {
+	for _, results := range [][]error{{leaderless}, {nil, leaderless, leaderless}, {nil, nil, leaderless, leaderless}} {
 		if unlessMostSucceed(results) == nil {
 			t.Errorf("%v count as a success", results)
 		}
