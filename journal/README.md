@@ -103,6 +103,7 @@ A few terms recur:
 - [silent-witnesses.md](silent-witnesses.md): No election passes over a silent witness without a proof or a waiver.
 - [one-bad-chain.md](one-bad-chain.md): Restarted sequencers with intact anchors do without silent chains, and believe a
   single chain as far as it has a proof.
+- [pauses-have-one-writer.md](pauses-have-one-writer.md): Every tool that can pause a chain notes that for a recovery.
 - [gaps.md](gaps.md): After a long stop, a chain's block numbers go on and its seals move later, so a stop of any length
   costs the same.
 
@@ -112,8 +113,10 @@ A few terms recur:
 - [filters-as-values.md](filters-as-values.md): Any node reads a filter, and only the one that answers the client moves it on.
 - [chain-parts.md](chain-parts.md): A chain is a state machine, a store, an RPC and a salvage, each a package.
 - [sequencer-parts.md](sequencer-parts.md): The sequencer is made of parts that own their fields, and has named states.
+- [sequencer-parts.md](sequencer-parts.md): Each stage of a request is a package, and the sequencer has named states.
 - [wire-format.md](wire-format.md): Messages are protobuf with fixed numbers, and a handshake agrees on a version.
 - [releases.md](releases.md): New rules start by one transaction of the operator.
+- [no-service-under-old-rules.md](no-service-under-old-rules.md): Old disks open, and admit nothing until the upgrade is finished.
 - [silent-gateways.md](silent-gateways.md): Clients leave a silent gateway when another answers a probe.
 - [calls-between-nodes.md](calls-between-nodes.md): Nodes call each other over mutual TLS, in place of tokens.
 - [files.md](files.md): Each disk has a manifest with its members, and each edited file has one strict parser.
