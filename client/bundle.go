@@ -131,4 +131,6 @@ func digestOf(tx *types.Transaction) common.Hash {
 	return types.LatestSignerForChainID(tx.ChainId()).Hash(tx)
 }
 
+func isBound(tx *types.Transaction) bool { return slices.ContainsFunc(tx.AccessList(), isBinding) }
+
 func isBinding(entry types.AccessTuple) bool { return entry.Address == promise.BindingAddress }

@@ -33,7 +33,7 @@ var errMayExpire = fmt.Errorf("%w", errUnfairTimes)
 // request's transactions as its legs, the beneficiary that Options describes, a fair penalty and deadline,
 // and must meet the request's options. If request.Answered is zero, Check does not check how far ahead the blocks are,
 // or how much of the claim window is left. Otherwise n.Settlement, if it is set, must be so recent that the receipt binds
-// even if its key has been retired since. Every error wraps promise.ErrInvalidReceipt.
+// even if its key has been retired since; see CheckAsOf. Every error wraps promise.ErrInvalidReceipt.
 func (n *Network) Check(r *promise.Receipt, request Request) error {
 	isOfPredecessor := request.Answered.IsZero() && n.PredecessorOf(r) != nil
 	verify := n.verifySigner
@@ -61,6 +61,28 @@ func (n *Network) Verify(r *promise.Receipt) error {
 		return n.checkSealsBeforeEnd(r, predecessor)
 	}
 	return cmp.Or(n.verifySigner(r), n.checkEarliestDeadline(&r.Promise, false))
+}
+
+// A Validity says how far an offline check holds, since a saved Network cannot know what has happened since.
+type Validity struct {
+	// AsOfBlock is the settlement block whose list of signers the check has used, or an earlier one.
+	AsOfBlock uint64
+	// NeedsNewerNetwork is set if the receipt's key may have been retired since, early enough that the receipt binds
+	// nobody. Without it, the receipt binds whatever has happened to the key.
+	NeedsNewerNetwork bool
+}
+
+// CheckAsOf is Check, and also says how far its result holds.
+func (n *Network) CheckAsOf(r *promise.Receipt, request Request) (Validity, error) {
+	return n.validity(r), n.Check(r, request)
+}
+
+// VerifyAsOf is Verify, and also says how far its result holds.
+func (n *Network) VerifyAsOf(r *promise.Receipt) (Validity, error) { return n.validity(r), n.Verify(r) }
+
+func (n *Network) validity(r *promise.Receipt) Validity {
+	mayEndSooner := n.verifyListed(r) == nil && n.checkSignerLasts(&r.Promise) != nil
+	return Validity{AsOfBlock: max(n.Settlement.Number, n.listedAt), NeedsNewerNetwork: mayEndSooner}
 }
 
 // verifySigner verifies that a listed key signed the receipt, or a retired one that is registered for its deadline.

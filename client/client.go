@@ -43,6 +43,8 @@ type Client struct {
 	suggestions atomic.Pointer[suggestions]
 	// clock is the latest reading of the sequencers' clock, or nil.
 	clock atomic.Pointer[clockReading]
+	// clockFailed is when readClockRoughly last got no reading, or nil.
+	clockFailed atomic.Pointer[time.Time]
 	// fetches lets concurrent callers share one fetch of the network, of the suggestions or of the clock.
 	fetches singleflight.Group
 }

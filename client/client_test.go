@@ -123,6 +123,7 @@ func clientOf(urls ...string) *Client {
 	c := newClient(urls)
 	c.network.Store(&network)
 	c.networkFetchedMs.Store(time.Now().UnixMilli())
+	c.clockFailed.Store(new(time.Now().Add(time.Hour))) // Most of these gateways do not tell the time.
 	return c
 }
 

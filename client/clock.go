@@ -57,13 +57,17 @@ func (c *Client) readClock(ctx context.Context, chainIDs []uint64, called time.T
 	if known != nil && time.Since(known.arrived) < clockTTL && known.covers(chainIDs) && !known.expectsCutoff(c.Network(), chainIDs, called) {
 		return known, nil
 	}
+	return c.fetchClock(ctx)
+}
+
+func (c *Client) fetchClock(ctx context.Context) (*clockReading, error) {
 	reading, err := c.fetchShared(ctx, "keelhaul_slots", func(ctx context.Context) (any, error) {
 		slots, err := c.Slots(ctx)
 		if err != nil {
 			return nil, err
 		}
 		if len(slots) == 0 || slots[0].Time.UnixMilli() == 0 {
-			return nil, fmt.Errorf("%w: keelhaul_slots does not tell the time; upgrade the gateway", ErrUnavailable)
+			return nil, fmt.Errorf("%w: keelhaul_slots does not tell the time", ErrUnavailable)
 		}
 		reading := &clockReading{time.Now(), slots}
 		c.clock.Store(reading)

@@ -412,6 +412,7 @@ func publicError(err error) error {
 		Reason:        Reason(e.Data.Reason),
 		ChainID:       uint64(e.Data.ChainID),
 		ExpectedNonce: uint64(e.Data.ExpectedNonce),
+		NonceUnknown:  e.Data.NonceUnknown,
 		MinGasPrice:   uint64(e.Data.MinGasPrice),
 		LimitsPassed:  e.Data.LimitsPassed,
 	}

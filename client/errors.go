@@ -42,8 +42,10 @@ type Error struct {
 
 	// ChainID names the chain that ExpectedNonce or MinGasPrice applies to.
 	ChainID uint64
-	// ExpectedNonce is the nonce that the chain needs next. It is set with ErrNonceTooLow and ErrNonceTooHigh.
+	// ExpectedNonce is the nonce that the chain needs next. It is set with ErrNonceTooLow and ErrNonceTooHigh,
+	// unless NonceUnknown says that no node could tell it.
 	ExpectedNonce uint64
+	NonceUnknown  bool
 	// MinGasPrice is the gas price, in wei, that this request had to offer. It is set with ErrUnderpriced, and with
 	// ErrAccountLimit if any price is enough.
 	MinGasPrice uint64

@@ -20,22 +20,27 @@ import (
 // A Stage says how far a promise has come.
 type Stage string
 
-// A promise is included once every leg is in its block, and final once it is honored.
+// A promise is included once every leg is in its block, and final once it is honored. One that has broken is
+// StageBroken only if every leg has missed. While some leg has landed or may land, it is StagePaid.
 const (
 	StagePromised Stage = "promised"
 	StageIncluded Stage = "included"
 	StageFinal    Stage = "final"
+	StagePaid     Stage = "paid"
 	StageBroken   Stage = "broken"
 )
 
-// A LegFate says what has become of a transaction whose promise has broken.
+// A LegFate says what has become of a transaction.
 type LegFate string
 
-// An open transaction may still land, in a late block or under a newer promise. Only a missed one is safe to pay anew.
+// An open transaction may still land, in a late block or under a newer promise. A missed one lands only if somebody
+// sends it again, so pay anew with Client.Replace, which rules that out.
 const (
 	LegLanded LegFate = "landed"
 	LegMissed LegFate = "missed"
 	LegOpen   LegFate = "open"
+	// LegReplaced says that another transaction has used the nonce in a final block.
+	LegReplaced LegFate = "replaced"
 	// LegPruned says that the transaction's chain no longer knows whether it has landed.
 	LegPruned LegFate = "pruned"
 )
@@ -70,6 +75,9 @@ func (c *Client) TransactionStatus(ctx context.Context, txHash common.Hash) (sta
 		}
 		for _, fate := range v.GetArray("legs") {
 			found.Legs = append(found.Legs, LegFate(fate.GetStringBytes()))
+		}
+		if found.Stage == StageBroken && !slices.Equal(found.Legs, slices.Repeat([]LegFate{LegMissed}, len(found.Promise.Legs))) {
+			found.Stage = StagePaid
 		}
 		if v.Exists("receipt", "signature") {
 			if found.Receipt, err = c.readSigned(ctx, v.Get("receipt")); err != nil {

@@ -20,7 +20,9 @@ type Options struct {
 	// from the chain's Min in Blocks if that is later. With 1, it accepts only that block, however often it is retried.
 	// Zero means the default: the three blocks that are next when the request is admitted.
 	MaxBlocksAhead uint64
-	// Blocks limits the blocks on some of the request's chains. Once a Max has closed, the request ends in ErrExpired.
+	// Blocks limits the blocks on some of the request's chains. Once a Max has closed, the request ends in ErrExpired. The
+	// client fills in the other bounds, unless the transactions are bound already. A Max that it chooses closes about 16 s
+	// after the request is first sent, or else after the limits that are given.
 	Blocks []BlockRange
 	// ExpiresIn is how long after the call the request may still be admitted. It then ends in ErrExpired. It does not
 	// depend on this machine's clock being right. Zero means no limit.
@@ -40,6 +42,9 @@ type Options struct {
 	Binding Binding
 	// Salt is part of the request ID. Use a new salt to get a new promise for transactions whose promise was broken.
 	Salt common.Hash
+	// OnSigned is called each time that the client has signed the request, before it sends that version. Keep the argument
+	// in order to cancel, replace or repeat the request, also while it waits. If OnSigned fails, that version is not sent.
+	OnSigned func(Request) error `json:"-"`
 }
 
 // A BlockRange is the blocks that a request accepts on one chain, inclusive. A bound of zero is no bound.
@@ -84,9 +89,9 @@ func (o *Options) hasSameLimits(other *Options) bool {
 		o.ExpiresIn == other.ExpiresIn && o.ExpiresAt.Equal(other.ExpiresAt)
 }
 
-// AbsoluteOptions returns the options with which a request for those chains is sent, if it is made at the time called:
+// AbsoluteOptions returns what the options mean for a request for those chains that is made at the time called:
 // MaxBlocksAhead is spelled out in Blocks, and ExpiresIn becomes ExpiresAt. Promise and Send do this by themselves. Call
-// it only to store the result, so that another process can send the request again within the same limits.
+// it only for Bind, or to store the result, so that another process can send the request again within the same limits.
 func (c *Client) AbsoluteOptions(ctx context.Context, o Options, called time.Time, chainIDs ...uint64) (Options, error) {
 	if o.ExpiresIn < 0 || (!o.ExpiresAt.IsZero() && o.ExpiresAt.UnixMilli() <= 0) {
 		return o, fmt.Errorf("%w: ExpiresIn is negative, or ExpiresAt is before 1970", ErrMalformed)
@@ -121,12 +126,7 @@ func (c *Client) AbsoluteOptions(ctx context.Context, o Options, called time.Tim
 
 // countBlocksFrom narrows a chain's range of blocks to what MaxBlocksAhead allows while that block is open.
 func (o *Options) countBlocksFrom(chainID uint64, open promise.BlockNumber) {
-	i := slices.IndexFunc(o.Blocks, func(r BlockRange) bool { return r.ChainID == chainID })
-	if i < 0 {
-		i = len(o.Blocks)
-		o.Blocks = append(o.Blocks, BlockRange{ChainID: chainID})
-	}
-	r := &o.Blocks[i]
+	r := o.blocksOn(chainID)
 	last := max(open, r.Min) + promise.BlockNumber(o.blocksAhead()) - 1
 	r.Max = min(cmp.Or(r.Max, last), last)
 }

@@ -350,8 +350,9 @@ func (c *Client) WaitForPayout(ctx context.Context, p Payout) (Payout, error) {
 // would never say so. The next gateway is asked then.
 func (c *Client) isSpendable(ctx context.Context, p *Payout) (isSpendable bool, err error) {
 	type slot struct {
-		ChainID, FinalBlock hexutil.Uint64
-		Accepting           bool
+		ChainID    hexutil.Uint64
+		FinalBlock *hexutil.Uint64 // nil while the gateway does not know it
+		Accepting  bool
 	}
 	accept := func(text json.RawMessage) error {
 		var slots []slot
@@ -359,7 +360,7 @@ func (c *Client) isSpendable(ctx context.Context, p *Payout) (isSpendable bool, 
 			return err
 		}
 		isSpendable = !slices.ContainsFunc(slots, func(s slot) bool {
-			return uint64(s.ChainID) == p.ChainID && uint64(s.FinalBlock) < uint64(p.BlockNumber)
+			return uint64(s.ChainID) == p.ChainID && (s.FinalBlock == nil || uint64(*s.FinalBlock) < uint64(p.BlockNumber))
 		})
 		if !isSpendable && !slices.ContainsFunc(slots, func(s slot) bool { return s.Accepting }) {
 			return errors.New("the gateway may not hear the sequencers")

@@ -48,8 +48,8 @@ func (r *Request) chainIDs() (ids []uint64) {
 // A gateway that was silent may still forward its copy of a request. So once an attempt has had no clear answer, this
 // Client reports every refusal of the request as ErrOutcomeUnknown, in later calls too, until no copy can be admitted.
 // That is so when the request is wrong, or when another transaction has used one of its nonces in a final block. It is
-// also so after ErrExpired, if every call for the request had the same options. MaxBlocksAhead and ExpiresIn then count
-// from the first of those calls.
+// also so after ErrExpired, if every call for the request had the same options. All those calls have the limits of the
+// first, and SentOptions tells them.
 func (c *Client) Promise(ctx context.Context, txs []*types.Transaction, options Options) (*promise.Receipt, error) {
 	f := &Future{request: Request{Txs: txs, Options: options.clone()}, called: time.Now()}
 	c.promiseAll(ctx, []*Future{f})
@@ -58,11 +58,11 @@ func (c *Client) Promise(ctx context.Context, txs []*types.Transaction, options 
 
 // promiseAll sends the requests in order, as one JSON-RPC batch, and sets the receipt or the error of each.
 func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
-	outage := c.refreshNetworkIfStale(ctx)
-	hasUnknownChain := func(f *Future) bool { return slices.ContainsFunc(f.request.chainIDs(), c.Network().lacksChain) }
-	if outage == nil && slices.ContainsFunc(requests, hasUnknownChain) {
-		outage = c.refreshNetworkIfOlder(ctx, unknownChainTTL)
+	var chainIDs []uint64
+	for _, f := range requests {
+		chainIDs = append(chainIDs, f.request.chainIDs()...)
 	}
+	outage := c.knowChains(ctx, chainIDs)
 	check := c.receiptChecker(ctx)
 	var calls []*rpcCall
 	var sent []*Future // sent[i] is the request of calls[i].
@@ -106,10 +106,10 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 		} else if f.err != nil && mayBeIncluded && calls[i].wasPruned {
 			f.err = c.unlessIncluded(lookups, f.request.Txs, f.err)
 		}
-		switch refusal, _ := errors.AsType[*Error](f.err); {
+		switch {
 		case errors.Is(f.err, ErrOutcomeUnknown):
 			c.unresolved.add(f.request.id(), f.copies)
-		case errors.Is(f.err, ErrExpired), errors.Is(f.err, ErrPromiseBroken), refusal != nil && refusal.LimitsPassed:
+		case isOver(f.err):
 			c.unresolved.remove(f.request.id())
 			c.clock.Store(nil) // The cut-off may have moved, or this machine may have slept.
 		}
@@ -118,11 +118,30 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 
 // fixOptions sets the options with which every copy of a request is sent.
 func (c *Client) fixOptions(ctx context.Context, f *Future, chainIDs []uint64) error {
-	options, err := c.AbsoluteOptions(ctx, f.request.Options, f.called, chainIDs...)
+	asked := f.request.Options
+	wanted, err := c.AbsoluteOptions(ctx, asked, f.called, chainIDs...)
+	sent := wanted
+	if err == nil && !slices.ContainsFunc(f.request.Txs, isBound) { // A bound leg is admitted with no other terms.
+		sent = c.nameBlocks(ctx, wanted, f.calls != nil || !asked.hasFixedEnd(), chainIDs)
+	}
 	if err == nil {
-		f.copies.asked, f.copies.sent = f.request.Options, &options
+		f.copies.asked, f.copies.sent, f.copies.wanted = asked, &sent, wanted.Blocks
 	}
 	return err
+}
+
+// isOver reports whether a request's error says that its limits have passed.
+func isOver(err error) bool {
+	refusal, _ := errors.AsType[*Error](err)
+	return errors.Is(err, ErrExpired) || errors.Is(err, ErrPromiseBroken) || refusal != nil && refusal.LimitsPassed
+}
+
+// knowChains fetches the network again if the client's copy is stale, or lacks one of the chains.
+func (c *Client) knowChains(ctx context.Context, chainIDs []uint64) error {
+	if err := c.refreshNetworkIfStale(ctx); err != nil || !slices.ContainsFunc(chainIDs, c.Network().lacksChain) {
+		return err
+	}
+	return c.refreshNetworkIfOlder(ctx, unknownChainTTL)
 }
 
 // acceptReceipt returns the accept function of the call that asks for a Future's promise.
@@ -133,6 +152,7 @@ func (c *Client) acceptReceipt(f *Future, check receiptChecker) func(json.RawMes
 			return err
 		}
 		request := Request{Txs: f.request.Txs, Options: *f.copies.sent, Answered: time.Now()}
+		request.Blocks = f.copies.wanted
 		if err := check(receipt, func(n *Network) error { return n.checkNew(receipt, request, f.sender) }); err != nil {
 			return err
 		}

@@ -38,15 +38,12 @@ func (c *Client) Quote(ctx context.Context, options Options, calls ...Call) (*Qu
 	var drafts []draft
 	var legs []map[string]any
 	for _, call := range calls {
-		chain, err := c.Chain(ctx, call.Chain)
+		d, err := c.draft(ctx, call)
 		if err != nil {
 			return nil, err
 		}
-		gas, err := call.gasOn(chain)
-		if err := cmp.Or(err, call.checkTip(chain)); err != nil {
-			return nil, err
-		}
-		drafts = append(drafts, draft{Call: call, chain: chain, gas: gas})
+		drafts = append(drafts, d)
+		chain, gas := d.chain, d.gas
 		if options.binds(len(calls)) {
 			gas = withBindingGas(gas)
 		}

@@ -18,7 +18,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -148,10 +147,10 @@ func TestACheckAgainstAnOldListOfSignersRejectsWhatTheyMayNotBind(t *testing.T) 
 	if !errors.Is(err, promise.ErrInvalidReceipt) || !strings.Contains(err.Error(), "newer network") {
 		t.Errorf("a receipt that has just arrived got %v", err)
 	}
-	knownbug.Expect(t, 1573, func() error {
-		if r := receipt(); saved.Check(r, Request{Txs: txs}) == nil {
-			return saved.checkSignerLasts(&r.Promise)
-		}
-		return nil
-	})
+	if got, err := saved.CheckAsOf(receipt(), Request{Txs: txs}); err != nil || got != (Validity{500, true}) {
+		t.Errorf("without its time of arrival, it got %+v, %v", got, err)
+	}
+	if got, err := network.VerifyAsOf(receipt()); err != nil || got != (Validity{800, false}) {
+		t.Errorf("against a recent list, it got %+v, %v", got, err)
+	}
 }

@@ -84,7 +84,7 @@ func (s *sequencedStream) follow(ctx context.Context, gateway string) error {
 		if s.From == 0 && errors.Is(err, ErrPruned) { // The allowance may have reached back over an override.
 			err = s.subscribeLate(ctx, gateway, max(promptStart, time.Since(asked)*3/2))
 		}
-		if cannotTell := errors.Is(err, ErrPruned) || errors.Is(err, ErrMalformed) || errors.Is(err, errLateStart); s.From > 0 || !cannotTell {
+		if cannotTell := errors.Is(err, ErrPruned) || errors.Is(err, errLateStart); s.From > 0 || !cannotTell {
 			return err
 		}
 		from, err := s.client.positionAt(ctx, "promises", s.began)

@@ -48,8 +48,8 @@ func TestAStreamOfReceiptsThatStartsLateSkipsNone(t *testing.T) {
 			var options map[string]any
 			if err := p.Bind(new(string), &options); err != nil || options["from"] == hexutil.EncodeUint64(7) {
 				return nil, refusal.Pruned
-			} else if options["ageMs"] != nil { // So says a gateway of release 4.
-				return nil, refusal.Malformed
+			} else if options["ageMs"] != nil { // So says a gateway that had heard no leader by then.
+				return nil, refusal.Pruned
 			}
 			time.Sleep(2 * promptStart)
 			return idleAt("0x9"), nil

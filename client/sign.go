@@ -3,8 +3,10 @@ package client
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
@@ -16,42 +18,58 @@ type draft struct {
 	chain      Chain
 	nonce, gas uint64 // gas does not count a binding
 	price      *big.Int
+	// rivals are the transactions that it replaces.
+	rivals []*types.Transaction
 }
 
 // sign signs the calls of one request. It uses up a nonce for each call, or no nonce at all if it fails.
 func (p *Pipeline) sign(f *Future, nonces map[string]uint64) error {
 	taken := map[string]uint64{}
-	var chainIDs []uint64
 	for _, call := range f.calls {
-		chain, err := p.client.Chain(p.ctx, call.Chain)
+		d, err := p.client.draft(p.ctx, call)
 		if err != nil {
 			return err
 		}
-		gas, err := call.gasOn(chain)
-		if err := cmp.Or(err, call.checkTip(chain)); err != nil {
-			return err
-		}
 		if _, known := nonces[call.Chain]; !known {
-			next, err := p.client.Nonce(p.ctx, chain.Name, p.address)
+			next, err := p.client.Nonce(p.ctx, call.Chain, p.address)
 			if err != nil {
 				return err
 			}
 			nonces[call.Chain] = next
 		}
-		f.drafts = append(f.drafts, draft{Call: call, chain: chain, nonce: nonces[call.Chain] + taken[call.Chain], gas: gas})
-		chainIDs = append(chainIDs, chain.ChainID)
+		d.nonce = nonces[call.Chain] + taken[call.Chain]
+		f.drafts = append(f.drafts, d)
 		taken[call.Chain]++
 	}
-	if err := p.client.fixOptions(p.ctx, f, chainIDs); err != nil {
-		return err
-	}
-	if err := p.signDrafts(f, nil); err != nil {
+	if err := p.signAnew(f); err != nil {
 		return err
 	}
 	for chain, count := range taken {
 		nonces[chain] += count
 	}
 	return nil
+}
+
+// draft returns a call's draft, without its nonce and price.
+func (c *Client) draft(ctx context.Context, call Call) (draft, error) {
+	chain, err := c.Chain(ctx, call.Chain)
+	if err != nil {
+		return draft{}, err
+	}
+	gas, err := call.gasOn(chain)
+	return draft{Call: call, chain: chain, gas: gas}, cmp.Or(err, call.checkTip(chain))
+}
+
+// signAnew fixes the options of a request whose drafts have their nonces, and signs it for the first time.
+func (p *Pipeline) signAnew(f *Future) error {
+	var chainIDs []uint64
+	for _, d := range f.drafts {
+		chainIDs = append(chainIDs, d.chain.ChainID)
+	}
+	if err := p.client.fixOptions(p.ctx, f, chainIDs); err != nil {
+		return err
+	}
+	return p.signDrafts(f, nil)
 }
 
 // signDrafts prices, binds and signs a request's drafts. floors has the lowest price to offer for some chain IDs. If it
@@ -68,6 +86,9 @@ func (p *Pipeline) signDrafts(f *Future, floors map[uint64]uint64) (err error) {
 	legs, txs := make([]UnsignedLeg, len(f.drafts)), make([]*types.Transaction, len(f.drafts))
 	for i, d := range f.drafts {
 		tip, feeCap := uniqueFees(d.price, d.chain.headerBaseFee())
+		if len(d.rivals) > 0 {
+			tip, feeCap = d.outbid(tip, feeCap)
+		}
 		legs[i] = UnsignedLeg{p.address, &types.DynamicFeeTx{
 			ChainID: new(big.Int).SetUint64(d.chain.ChainID), Nonce: d.nonce, To: &d.To, Value: d.Value, Data: d.Data,
 			Gas: d.gas, GasTipCap: tip, GasFeeCap: feeCap,
@@ -80,6 +101,11 @@ func (p *Pipeline) signDrafts(f *Future, floors map[uint64]uint64) (err error) {
 	}
 	for i, leg := range legs {
 		if txs[i], err = types.SignNewTx(p.key, types.LatestSignerForChainID(leg.Tx.ChainID), leg.Tx); err != nil {
+			return err
+		}
+	}
+	if f.request.OnSigned != nil {
+		if err := f.request.OnSigned(Request{Txs: slices.Clone(txs), Options: options.clone()}); err != nil {
 			return err
 		}
 	}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,6 +38,8 @@ type sentCopies struct {
 	// asked has the options of the latest call, and sent their absolute form, or nil until that is known.
 	asked Options
 	sent  *Options
+	// wanted is sent.Blocks without the bounds that the client has chosen. An earlier promise need not be within those.
+	wanted []BlockRange
 	// haveOtherLimits is set if an earlier call had other options, so that its copies may expire later.
 	haveOtherLimits bool
 	// payout is set instead of all that if the copies are those of a payout.
@@ -66,6 +67,15 @@ func (c *Client) recall(f *Future) (isUnresolved bool) {
 		f.copies.first = time.Now()
 	}
 	return isUnresolved
+}
+
+// SentOptions returns the absolute options with which this Client has sent a request that has ended in ErrOutcomeUnknown.
+// With those, ErrExpired settles the request for another Client too. For any other request it returns options.
+func (c *Client) SentOptions(txs []*types.Transaction, options Options) Options {
+	if earlier, _ := c.unresolved.find((&Request{Txs: txs, Options: options}).id()); earlier.sent != nil {
+		return earlier.sent.clone()
+	}
+	return options
 }
 
 // alsoForGood returns the reasons that rule out every copy of this request, although they may pass for another: a later
@@ -135,7 +145,7 @@ func (c *Client) explainSpentNonce(ctx context.Context, f *Future, call *rpcCall
 		case err != nil:
 			return fmt.Errorf("%w: a nonce is taken, and the chain has not shown by which transaction (%v); send the "+
 				"same request again", ErrOutcomeUnknown, err)
-		case replaced, usesNonceTwice(f.request.Txs):
+		case replaced, c.Network().usesNonceTwice(f.request.Txs):
 			return refusal
 		case !call.mayHaveRun:
 			refusal.MayBePromised = true
@@ -169,15 +179,11 @@ func (c *Client) unlessIncluded(ctx context.Context, txs []*types.Transaction, d
 
 // usesNonceTwice reports whether two of txs have the same chain, sender and nonce. No copy of such a request can be
 // admitted.
-func usesNonceTwice(txs []*types.Transaction) bool {
-	type use struct {
-		chainID, nonce uint64
-		sender         common.Address
-	}
-	uses := map[use]bool{}
+func (n *Network) usesNonceTwice(txs []*types.Transaction) bool {
+	uses := map[nonceUse]bool{}
 	for _, tx := range txs {
-		sender, _ := types.Sender(types.LatestSignerForChainID(tx.ChainId()), tx) // isReplaced has recovered it.
-		uses[use{tx.ChainId().Uint64(), tx.Nonce(), sender}] = true
+		use, _ := n.nonceOf(tx) // isReplaced has reported any error.
+		uses[use] = true
 	}
 	return len(uses) < len(txs)
 }
@@ -187,33 +193,23 @@ func usesNonceTwice(txs []*types.Transaction) bool {
 func (c *Client) isReplaced(ctx context.Context, txs []*types.Transaction, firstSent time.Time) (bool, error) {
 	var spentOn []string // the names of the chains on which a nonce is used
 	for i, tx := range txs {
-		chain, known := c.Network().ChainByID(tx.ChainId().Uint64())
-		if !known {
-			return false, ErrUnknownChain
-		}
-		sender, err := types.Sender(types.LatestSignerForChainID(tx.ChainId()), tx)
+		use, err := c.Network().nonceOf(tx)
 		if err != nil {
 			return false, err
 		}
-		// The nonce is read first, so that a transaction that is included meanwhile is not taken for another.
-		var finalNonce hexutil.Uint64
-		err = c.gateways.call(ctx, chainRead(chain.Name, "eth_getTransactionCount"), &finalNonce, sender, "finalized")
+		isSpent, err := c.isSpent(ctx, use)
 		if err != nil {
 			return false, err
 		}
-		var included *struct{ BlockNumber hexutil.Uint64 }
-		accept := func(text json.RawMessage) error { return json.Unmarshal(text, &included) }
-		err = c.gateways.callOne(ctx, chainRead(chain.Name, "eth_getTransactionReceipt"), accept, tx.Hash())
-		if err != nil {
+		if block, err := c.blockOf(ctx, use.chain, tx.Hash()); err != nil {
 			return false, err
-		}
-		if included != nil {
+		} else if block > 0 {
 			return false, fmt.Errorf("%w: transaction %d of the request, %s, is in block %d of %s; do not repeat that "+
 				"transaction, and look up any others, which may have missed their blocks",
-				ErrAlreadyIncluded, i, tx.Hash(), included.BlockNumber, chain.Name)
+				ErrAlreadyIncluded, i, tx.Hash(), block, use.chain)
 		}
-		if uint64(finalNonce) > tx.Nonce() {
-			spentOn = append(spentOn, chain.Name)
+		if isSpent {
+			spentOn = append(spentOn, use.chain)
 		}
 	}
 	for _, chain := range spentOn {

@@ -29,7 +29,7 @@ func (c *lookupCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if status == nil {
-		return fmt.Errorf("%s has no promise, or only a broken one that the oracles have pruned", c.TxHash)
+		return fmt.Errorf("no node knows of a promise for %s; it has had none, or only one that is older than they keep", c.TxHash)
 	}
 	p := &status.Promise
 	if c.JSON {
@@ -39,8 +39,12 @@ func (c *lookupCmd) Run(ctx context.Context) error {
 		}
 		return json.NewEncoder(os.Stdout).Encode(map[string]any{"stage": status.Stage, "receipt": receipt, "paid": status.Paid.String(), "legs": status.Legs})
 	}
+	stage := string(status.Stage)
+	if status.Stage == client.StagePaid {
+		stage = "broken and paid, but not all its transactions have missed"
+	}
 	fmt.Printf("Promise %d is %s. Its penalty is %s ether, of which %s has been paid %s.\n",
-		p.Sequence, status.Stage, inEther(p.Penalty.ToBig()), p.Beneficiary, inEther(status.Paid))
+		p.Sequence, stage, inEther(p.Penalty.ToBig()), p.Beneficiary, inEther(status.Paid))
 	for _, leg := range p.Legs {
 		chain, _ := gateways.Network().ChainByID(leg.ChainID)
 		fmt.Printf("  %s block %d, position %d: %s\n", chain.Name, leg.BlockNumber, leg.Position, leg.TxHash)
@@ -55,10 +59,11 @@ func (c *lookupCmd) Run(ctx context.Context) error {
 }
 
 var fateTexts = map[client.LegFate]string{
-	client.LegLanded: "has landed, so do not pay again",
-	client.LegOpen:   "may still land, so do not pay again yet",
-	client.LegMissed: "has missed its block, and lands only if it is sent again",
-	client.LegPruned: "is older than its chain remembers, so check its recipient before you pay anew",
+	client.LegReplaced: "can never land, since another has used its nonce",
+	client.LegLanded:   "has landed, so do not pay again",
+	client.LegOpen:     "may still land, so do not pay again yet",
+	client.LegMissed:   "has missed its block, and lands only if it is sent again; keelhaul replace rules that out",
+	client.LegPruned:   "is older than its chain remembers, so check its recipient before you pay anew",
 }
 
 // revertsTimeout is how long a command waits to hear whether legs have reverted. A gateway would wait through an outage.

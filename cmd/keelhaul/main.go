@@ -28,6 +28,9 @@ type cli struct {
 	Verdict verdictCmd `cmd:"" group:"Use it" help:"Show whether a promise was honored, or broken and paid."`
 	Claim   claimCmd   `cmd:"" group:"Use it" help:"Put a promise in the record, in case the operator hides it."`
 
+	Cancel  cancelCmd     `cmd:"" group:"Use it" help:"Stop signed transactions by using their nonces up, and show which have landed."`
+	Replace replaceTxsCmd `cmd:"" group:"Use it" help:"Sign other transactions with the same nonces, and show which have landed."`
+
 	ReportSplit reportSplitCmd `cmd:"" group:"Use it" help:"Collect the penalty for a bound leg that was included without its bundle."`
 
 	Sequenced sequencedCmd `cmd:"" group:"Use it" help:"Print the receipt of everybody's promises as they are made, one line of JSON for each."`

@@ -55,7 +55,7 @@ func (nodeFlags) Validate(command *kong.Context) error {
 	if given["url"] && given["dir"] {
 		return errors.New("--url and --dir both name a network; give only one")
 	}
-	if given["key"] && given["tx"] {
+	if given["key"] && given["tx"] && command.Selected().Name == "send" {
 		return errors.New("the transactions of --tx are signed already; leave out --key")
 	}
 	return nil

@@ -30,7 +30,7 @@ type sendCmd struct {
 	Data   hexData         `xor:"data" placeholder:"HEX" help:"Each leg's call data."`
 	Gas    uint64          `xor:"gas" placeholder:"G" help:"Each leg's gas limit, which a contract needs (default: the lowest that is valid)."`
 	Key    *string         `env:"KEELHAUL_PRIVATE_KEY" placeholder:"HEX" help:"The sender's private key (default: a new one, which has funds on a local network)."`
-	Tx     signedTxs       `xor:"to,value,data,gas,price,tip,bind,quote" placeholder:"HEX" help:"Send transactions that are signed already."`
+	Tx     signedTxs       `xor:"to,value,data,gas,price,tip,bind,quote,out-txs" placeholder:"HEX" help:"Send transactions that are signed already."`
 
 	Tip         gweiAmount `xor:"tip" placeholder:"GWEI" help:"Pay exactly this on top of the base fee, which buys a higher penalty (default: what the network asks)."`
 	MaxGasPrice gweiAmount `xor:"price" placeholder:"GWEI" help:"The highest gas price to pay when a chain is congested (default: 1000)."`
@@ -38,9 +38,10 @@ type sendCmd struct {
 	Bind  *bool `xor:"bind" negatable:"" help:"Commit each leg to the others and to these terms, so that nobody can send it alone or on other terms (default: if there are several legs)."`
 	Quote bool  `xor:"quote" help:"Only print the blocks, the prices and the penalty that the request would get now."`
 
-	Out  string `type:"path" placeholder:"FILE" help:"Also save the receipt in this file."`
-	Wait bool   `xor:"wait" help:"Wait for the verdict too."`
-	JSON bool   `xor:"wait" help:"Print the receipt as JSON, which verify, verdict and claim read."`
+	Out    string  `type:"path" placeholder:"FILE" help:"Also save the receipt in this file."`
+	OutTxs txsFile `xor:"out-txs" placeholder:"FILE" help:"Before sending, save the signed transactions in this file, for the --tx of cancel and replace."`
+	Wait   bool    `xor:"wait" help:"Wait for the verdict too."`
+	JSON   bool    `xor:"wait" help:"Print the receipt as JSON, which verify, verdict and claim read."`
 	nodeFlags
 }
 
@@ -60,8 +61,8 @@ func (c *sendCmd) checkFlags() error {
 	switch {
 	case len(c.Tx) > 0 && len(c.Chains) > 0:
 		return errors.New("a signed transaction names its own chain; give either chains or --tx")
-	case c.Quote && (c.Wait || c.Out != "" || len(c.Block) > 0):
-		return errors.New("--quote prices the open blocks and sends nothing, so leave out --block, --out and --wait")
+	case c.Quote && (c.Wait || c.Out != "" || c.OutTxs != "" || len(c.Block) > 0):
+		return errors.New("--quote prices the open blocks and sends nothing, so leave out --block, --out, --out-txs and --wait")
 	}
 	return c.check()
 }
@@ -161,7 +162,7 @@ func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client, c
 	}
 	if len(c.Tx) > 0 {
 		receipt, err := gateways.Promise(ctx, c.Tx.list(), options)
-		return receipt, c.advise(err, c.Tx.list(), flagsFor(network, options))
+		return receipt, c.advise(err, c.Tx.list(), flagsFor(network, gateways.SentOptions(c.Tx.list(), options)))
 	}
 	return c.signAndSend(ctx, gateways, options)
 }
@@ -219,12 +220,7 @@ func (c *sendCmd) signAndSend(
 	if err != nil {
 		return nil, err
 	}
-	if c.Bind != nil && *c.Bind { // A network of release 2 would ignore the binding. It also gives no quote.
-		_, err := gateways.Quote(ctx, client.Options{}, calls[0])
-		if errors.Is(err, client.ErrMalformed) || saysNothingOfRequest(err) {
-			return nil, fmt.Errorf("nothing was sent, because no quote shows that the network honors a binding: %w", err)
-		}
-	}
+	options.OnSigned = c.OutTxs.save
 	future := gateways.Pipeline(ctx, key).Send(options, calls...)
 	receipt, err := future.Wait()
 	if errors.Is(err, client.ErrUnderpriced) {
@@ -233,7 +229,7 @@ func (c *sendCmd) signAndSend(
 	if errors.Is(err, client.ErrPenaltyTooLow) {
 		err = fmt.Errorf("%w\n%s", err, penaltyAdvice(gateways.Network(), future.Txs(), cmp.Or(c.MinPenalty.orNil(), options.Penalty)))
 	}
-	return receipt, c.advise(err, future.Txs(), flagsFor(gateways.Network(), options))
+	return receipt, c.advise(err, future.Txs(), flagsFor(gateways.Network(), future.Options()))
 }
 
 // advise adds to the error of a request for txs what the user must know in order not to pay twice. flags give the
@@ -246,12 +242,8 @@ func (c *sendCmd) advise(err error, txs []*types.Transaction, flags string) erro
 		refusal != nil && refusal.Reason == client.ErrPruned && refusal.LimitsPassed
 	switch {
 	case errors.Is(err, client.ErrOutcomeUnknown):
-		err = fmt.Errorf("%w\nIt may have been promised. To find out without paying twice, send it again with", err)
-		for _, tx := range txs {
-			raw, _ := tx.MarshalBinary() // Encoding cannot fail, because the transaction was encoded when it was sent.
-			err = fmt.Errorf("%w --tx %#x", err, raw)
-		}
-		err = fmt.Errorf("%w%s", err, flags)
+		err = fmt.Errorf("%w\nIt may have been promised. To stop it, give its --tx to keelhaul cancel. To find out without "+
+			"paying twice, send it again with --tx %s%s", err, strings.Join(inHex(txs), " --tx "), flags)
 	case len(c.Tx) > 0 && isOver:
 		err = fmt.Errorf("%w\nThis settles an earlier attempt too, if that had the same --block and --expires-at", err)
 	case len(c.Tx) > 0 && !isSettled:

@@ -24,7 +24,7 @@ type verifyCmd struct {
 	Penalty     etherAmount    `placeholder:"ETHER" help:"The penalty that the request of --tx named. The receipt's must be at most that."`
 	MinPenalty  etherAmount    `placeholder:"ETHER" help:"The lowest penalty that the request of --tx accepted: its --min-penalty, or else its --penalty."`
 	Beneficiary checkedAddress `placeholder:"ADDRESS" help:"The beneficiary that the request of --tx named."`
-	JSON        bool           `help:"Print the result as JSON: {valid, promiseHash, signer} or {valid, error}."`
+	JSON        bool           `help:"Print the result as JSON: {valid, promiseHash, signer, asOfBlock, needsNewerNetwork} or {valid, error}."`
 	nodeFlags
 }
 
@@ -57,11 +57,20 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 		domain = predecessor.Domain
 	}
 	signer, _ := domain.Signer(receipt.Batch, receipt.Signature) // The signature was verified above.
+	validity, _ := network.VerifyAsOf(receipt)                   // A gateway's check may have accepted it by a newer list.
+	validity.NeedsNewerNetwork = validity.NeedsNewerNetwork && c.Network != ""
 	if c.JSON {
-		result := map[string]any{"valid": true, "promiseHash": receipt.Promise.Hash(), "signer": signer}
+		result := map[string]any{
+			"valid": true, "promiseHash": receipt.Promise.Hash(), "signer": signer,
+			"asOfBlock": validity.AsOfBlock, "needsNewerNetwork": validity.NeedsNewerNetwork,
+		}
 		return json.NewEncoder(os.Stdout).Encode(result)
 	}
 	fmt.Printf("The receipt is valid: %s signed promise %d.\n", signer, receipt.Promise.Sequence)
+	fmt.Printf("That is by the signers of settlement block %d.\n", validity.AsOfBlock)
+	if validity.NeedsNewerNetwork {
+		fmt.Println("If its key has been retired since, it may bind nobody. To be sure, check it against a newer network.")
+	}
 	describe(network, receipt)
 	if predecessor != nil {
 		fmt.Printf("It is a predecessor's, so only its places count, and not its deadline. Unless it has a verdict, "+

@@ -15,13 +15,17 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -59,6 +63,8 @@ func (r route) userCommands(t *testing.T, network *harness.Network) {
 	r.keelhaul(t, "follow", "chain", "quay", "--once").succeeds(t, "is final")
 	r.keelhaul(t, "payout", "--key", key, "--chain", "quay", "--amount", "1").fails(t, "insufficient_funds")
 	r.keelhaul(t, "report-split", "--tx", transfer).fails(t, "no_split")
+	r.keelhaul(t, "replace", "--tx", transfer, "--key", key).succeeds(t, "new transactions have landed")
+	r.keelhaul(t, "cancel", "--tx", transfer, "--key", key).fails(t, "Other transactions")
 	harness.Eventually(t, "the outside oracle has the verdict", func() error {
 		var verdict client.Verdict
 		err := jsonrpc.Call(t.Context(), "http://"+listen, &verdict, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash())
@@ -75,6 +81,19 @@ func (r route) operatorCommands(t *testing.T, network *harness.Network) {
 	key, _ := newAccount(t, network)
 	r.keelhaul(t, "collateral", "deposit", "1", "--from", "quay", "--key", key, "--dir", network.Dir).succeeds(t, "escrow")
 	r.keelhaul(t, "collateral", "payout", "--chain", "quay", "--amount", "1", "--dir", network.Dir).fails(t, "insufficient_funds")
+}
+
+// TestAChainIsRemovedThroughProxies needs a network that is not for tests, since only there the command reads balances.
+func TestAChainIsRemovedThroughProxies(t *testing.T) {
+	t.Parallel()
+	find(t, "nginx")
+	find(t, "tinyproxy")
+	network := harness.Start(t, devnet.Options{Tuning: unlisted, Genesis: func(g *genesis.Genesis) {
+		g.Testing, g.InitialBalance = false, new(uint256.Int)
+		g.Alloc = map[common.Address]*uint256.Int{{1}: genesis.Ether(1)}
+	}})
+	r := startProxies(t, network.Gateway(0))["HTTPS_PROXY"]
+	r.keelhaul(t, "admin", "--dir", network.Dir, "remove-chain", "otterby").succeeds(t, "Reading the balances.*Removed otterby")
 }
 
 func (p program) hasPrinted(t *testing.T, text string) error {

@@ -25,7 +25,9 @@ async function trade(keelhaul: KeelhaulActions) {
   const [receipt] = await Promise.all([keelhaul.send({ calls }), earlier])
   await keelhaul.claim({ receipt })
   assert.equal((await keelhaul.waitForVerdict({ receipt })).status, 'honored')
-  await assert.rejects(keelhaul.send({ calls, expiresAtMs: 1 }), { reason: 'expired' })
+  const { reason, txs } = await keelhaul.send({ calls, expiresAtMs: 1 }).catch((error) => error)
+  assert.equal(reason, 'expired')
+  assert.equal((await keelhaul.cancel({ txs })).winner, 'replacement')
   return receipt
 }
 

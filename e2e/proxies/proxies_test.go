@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
@@ -20,7 +21,11 @@ const root = "../.."
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
+// unlisted keeps the clients from failing over to the gateways' own addresses.
+func unlisted(tuning *config.Tuning) { tuning.ListGateways = false }
+
 func TestEverythingWorksBehindProxies(t *testing.T) {
+	t.Parallel()
 	find(t, "nginx")
 	find(t, "tinyproxy")
 	harness.InstallNodeModules(t, root)
@@ -37,7 +42,7 @@ func TestEverythingWorksBehindProxies(t *testing.T) {
 	must(t, err)
 	must(t, os.Symlink(modules, filepath.Join(built, "node_modules")))
 
-	network := harness.Start(t, devnet.Options{})
+	network := harness.Start(t, devnet.Options{Tuning: unlisted})
 	routes := startProxies(t, network.Gateway(0))
 	idle := routes["prefix"].start(t, "node", filepath.Join(built, "idle.mjs"), idleTimeout.String())
 	for name, r := range routes {

@@ -1,7 +1,8 @@
-import type { Address, Client, Hash, LocalAccount } from 'viem'
+import type { Address, Client, Hash, Hex, LocalAccount } from 'viem'
 import { cloneSigned } from './bundle.js'
 import { asKeelhaulError, KeelhaulError } from './errors.js'
 import type { Filter, Judged, Recorded, Verdict } from './events.js'
+import type { Fate } from './fates.js'
 import { Fees } from './fees.js'
 import { Gateways } from './gateways.js'
 import { type AccountStatement, accountStatement, type TransactionStatus, transactionStatus } from './history.js'
@@ -15,8 +16,9 @@ import type { Call, SendOptions } from './sign.js'
 import { reportSplit, type Split } from './split.js'
 import type { Receipt } from './receipt.js'
 import { SettlementRecord } from './record.js'
+import { type Replacement, Replacer, watchOf } from './replace.js'
 import { type SequencedFilter, sequenced } from './sequenced.js'
-import { type Outcome, EndpointPool } from './endpoint-pool.js'
+import { EndpointPool } from './endpoint-pool.js'
 import { type Request, refuseUnknown } from './options.js'
 
 /**
@@ -51,6 +53,9 @@ export type KeelhaulConfig = Access & {
   settlement?: readonly string[]
 }
 
+/** The signed transactions that are to be canceled or replaced. */
+type Originals = { txs: readonly Hex[]; account?: LocalAccount; signal?: AbortSignal }
+
 /**
  * The methods of `client.keelhaul`. Every receipt that they return has been verified offline, and every failure of a
  * call is a `KeelhaulError`. When a gateway fails, stays silent or cannot tell the outcome, the same call goes to the
@@ -73,7 +78,7 @@ export type KeelhaulActions = {
    * A gateway that was silent may still forward its copy of a request. So once an attempt has had no clear answer, this
    * client reports every refusal of the request as `outcome_unknown`, in later calls too, until no copy can be
    * admitted: the request is wrong, or another transaction has used one of its nonces in a final block. `expired`
-   * settles it too, if every call had the same options. `maxBlocksAhead` and `expiresInMs` then count from the first.
+   * settles it too, if every call had the same options. All those calls have the limits of the first.
    */
   promise(request: Request): Promise<Receipt>
   /**
@@ -88,6 +93,26 @@ export type KeelhaulActions = {
    * The arguments are copied. While no `send` of an account is open, the account may also use `sendTransaction`.
    */
   send(parameters: SendOptions & { calls: readonly Call[]; account?: LocalAccount }): Promise<Receipt>
+  /**
+   * Signs calls with the nonces that the account has used in `txs`, asks for one promise for them, and waits until final
+   * blocks have used those nonces. At most one transaction lands for each nonce, whatever fails. There is one call for each
+   * nonce, in their order and on the same chain; by default, what the originals do. `txs` may include other senders' legs,
+   * and several versions with one nonce. `send` tells them to its `onSigned`. A call without a `tip` outbids them by a wei
+   * if its `maxGasPrice` allows, which takes it past an original that waits on the same connection.
+   *
+   * A promise cannot be withdrawn, so originals that have one win unless it breaks. This returns only if the new
+   * transactions have won. Otherwise it throws a `NotReplacedError`: with `already_included` if an original has landed, and
+   * with `outcome_unknown` if the new ones may still land after a minute, or once `signal` aborts. After that error, do not
+   * pay anew with other nonces. Pass the originals and its `replacement.txs` to `getFates`, or to `replace` or `cancel` again.
+   */
+  replace(parameters: SendOptions & Originals & { calls?: readonly Call[] }): Promise<Replacement>
+  /**
+   * Is `replace` with transfers of nothing to the account itself, for which only the fees are paid. It also cancels what is
+   * left of a bundle of which some legs have landed.
+   */
+  cancel(parameters: Originals & { maxGasPrice?: bigint }): Promise<Replacement>
+  /** Says of each signed transaction whether it has landed in a final block, can never land, or neither yet. */
+  getFates(parameters: { txs: readonly Hex[] }): Promise<Fate[]>
   /** Returns the blocks and prices of the request that `send` would make. It ignores limits on blocks or time. */
   quote(parameters: SendOptions & { calls: readonly Call[] }): Promise<Quote>
   /** Returns the receipt of a recent request, such as a wallet's plain transaction. `requestId` computes the ID. */
@@ -165,23 +190,37 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
     const fees = new Fees(gateways)
     const pipelines = new Map<Address, Pipeline>()
     let forgetAtSize = maxPipelines
+    const localAccount = (given: LocalAccount | undefined, advice: string) => {
+      const account = given ?? client.account
+      if (account?.type !== 'local') throw new KeelhaulError('malformed', advice)
+      return account
+    }
+    const services = { pool, gateways, fees, record }
+    const replacerOf = async (txs: readonly Hex[], account: LocalAccount | undefined) =>
+      new Replacer(services, localAccount(account, 'cancel and replace need a local account'), await watchOf(services, txs))
     const keelhaul: KeelhaulActions = {
       getNetwork: () => gateways.network(),
       getSlots: () => slotReads.take(() => gateways.slots()),
-      promise: withReason(async (request) => {
-        const clone = { ...cloneSigned(request), calledMs: performance.now() }
-        const [outcome] = (await gateways.inTurn(() => gateways.promiseAll([clone]))) as [Outcome<Receipt>]
-        if (outcome.error) throw outcome.error
-        return outcome.result
-      }),
-      send: withReason(async ({ calls, account = client.account, ...options }) => {
-        const advice = 'send needs a local account; with any other, use sendTransaction and getReceipt'
-        if (account?.type !== 'local') throw new KeelhaulError('malformed', advice)
+      promise: withReason((request) => gateways.promise({ ...cloneSigned(request), calledMs: performance.now() })),
+      send: withReason(async ({ calls, account: given, ...options }) => {
+        const account = localAccount(given, 'send needs a local account; with any other, use sendTransaction and getReceipt')
         const pipeline = pipelines.get(account.address) ?? new Pipeline(gateways, fees, account)
         if (pipelines.size >= forgetAtSize) forgetAtSize = forgetIdle(pipelines)
         pipelines.set(account.address, pipeline)
         return pipeline.send(calls, options)
       }),
+      cancel: withReason(
+        async ({ txs, account, maxGasPrice, signal }) => (await replacerOf(txs, account)).cancel(maxGasPrice, signal),
+        ['txs', 'account', 'maxGasPrice', 'signal'],
+      ),
+      replace: withReason(async ({ txs, account, calls, signal, ...options }) =>
+        (await replacerOf(txs, account)).replace(calls, options, signal),
+      ),
+      getFates: withReason(async ({ txs }) => {
+        const watch = await watchOf(services, txs)
+        await readHistory(() => watch.refresh())
+        return watch.all.map(({ fate }) => fate)
+      }, ['txs']),
       quote: withReason((parameters) => turns.take(prepareQuote(pool, gateways, parameters))),
       getReceipt: withReason(({ requestId }) => turns.take(() => gateways.receipt(requestId)), ['requestId']),
       getVerdict: withReason(({ receipt }) => record.verdict(receipt), ['receipt']),
@@ -189,10 +228,10 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       claim: withReason(({ receipt }) => record.claim(receipt), ['receipt']),
       reportSplit: withReason(async (p) => reportSplit(pool, recordPool, await gateways.network(), p), ['tx', 'bundle', 'otherTx', 'replacement']),
       getBalance: withReason(({ address }) => record.balance(address), ['address']),
-      payout: withReason(async ({ account = client.account, ...options }) => {
-        if (account?.type !== 'local') throw new KeelhaulError('malformed', 'payout needs a local account')
-        return payer.payout(account, options)
-      }, ['account', 'chain', 'to', 'amount', 'nonce', 'tag']),
+      payout: withReason(
+        ({ account, ...options }) => payer.payout(localAccount(account, 'payout needs a local account'), options),
+        ['account', 'chain', 'to', 'amount', 'nonce', 'tag'],
+      ),
       waitForPayout: withReason((p) => payer.wait(p.payout, p.signal), ['payout', 'signal']),
       getPayouts: withReason(({ address }) => payer.payouts(address), ['address']),
       getTransactionStatus: withReason(({ hash }) => readHistory(() => transactionStatus(pool, gateways, hash)), ['hash']),

@@ -64,6 +64,15 @@ function pack(legs: { from: Address; tx: TransactionSerializable }[], options: O
   return concat([...terms, ...packed]).toLowerCase() as Hex
 }
 
+/** Reports whether a signed transaction is bound. One that cannot be decoded is not, and a gateway says what is wrong. */
+export function isBound(tx: Hex): boolean {
+  try {
+    return parseTransaction(tx).accessList?.some(isBinding) ?? false
+  } catch {
+    return false
+  }
+}
+
 function isBinding({ address }: AccessList[number]): boolean {
   return isAddressEqual(address, bindingAddress)
 }
@@ -73,9 +82,9 @@ function boundTo(bundleHash: Hash, tx: UnsignedLeg['tx']): UnsignedLeg['tx'] {
   return { ...tx, accessList, gas: withBindingGas(tx.gas) }
 }
 
-/** Is `cloneRequest` for what may repeat a `send`, and so still have its `bind`, which the signatures have settled. */
-export function cloneSigned({ bind, ...request }: Request & { bind?: boolean }): Request {
-  if (bind && !request.txs.every((tx) => parseTransaction(tx).accessList?.some(isBinding)))
+/** Is `cloneRequest` for what may repeat a `send`, and so still have its options for signing, which the signatures have settled. */
+export function cloneSigned({ bind, onSigned: _, ...request }: Request & { bind?: boolean; onSigned?: unknown }): Request {
+  if (bind && !request.txs.every(isBound))
     throw new KeelhaulError('malformed', 'malformed: a signed transaction cannot be bound any more')
   return cloneRequest(request)
 }

@@ -18,7 +18,7 @@ export class KeelhaulError extends Error {
   override name = 'KeelhaulError'
   /** The chain that `expectedNonce` or `minGasPrice` is for. */
   declare chainId?: bigint
-  /** The nonce that the chain needs next. It is set with `nonce_too_low` and `nonce_too_high`. */
+  /** The nonce that the chain needs next. It is set with `nonce_too_low` and `nonce_too_high`, unless no node can tell it. */
   declare expectedNonce?: number
   /** The gas price, in wei, that this request had to offer. It is set with `underpriced`. */
   declare minGasPrice?: bigint
@@ -76,6 +76,11 @@ export function isReason(error: unknown, ...reasons: Reason[]): error is Keelhau
 /** Reports whether an error is about the present state of the service, and not about the call. */
 export function isTransient(error: unknown): boolean {
   return isReason(error, 'unavailable', 'outcome_unknown') || isBusy(error)
+}
+
+/** Reports whether a request's error says that its limits have passed. */
+export function isOver(error: unknown): boolean {
+  return error instanceof KeelhaulError && (error.limitsPassed === true || isReason(error, 'expired', 'promise_broken'))
 }
 
 /** Reports whether an error is a refusal because of a node's load or its rate limit. */

@@ -1,11 +1,14 @@
 import { type Address, type Hash, type Hex, keccak256 } from 'viem'
 import { max } from './amounts.js'
+import { hasFixedEnd, type Naming, nameBlocks, unnamedChains } from './blocks.js'
+import { isBound } from './bundle.js'
 import { absoluteOptions, isRelative, SequencersClock } from './clock.js'
 import { callTimeoutMs, type EndpointPool, type Listing, type Outcome, RpcCall } from './endpoint-pool.js'
 import {
   asKeelhaulError,
   InvalidReceiptError,
   isForGood,
+  isOver,
   isReason,
   KeelhaulError,
   MayExpireError,
@@ -46,7 +49,7 @@ export class Gateways {
   private fetchedMs = 0
   private pendingRefresh?: Promise<CurrentNetwork>
   private readonly unresolved = new UnresolvedRequests()
-  private readonly clock = new SequencersClock(() => this.slots())
+  private readonly clock = new SequencersClock((options) => this.slots(options))
   private readonly lookupTurns = new Turns(maxLookups)
 
   constructor(
@@ -74,6 +77,13 @@ export class Gateways {
     return this.turns.take(work)
   }
 
+  /** Is `promiseAll` for one request, in a turn of its own. */
+  async promise(request: TimedRequest, isNew = false): Promise<Receipt> {
+    const [outcome] = (await this.inTurn(() => this.promiseAll([request], { areNew: isNew }))) as [Outcome<Receipt>]
+    if (outcome.error) throw outcome.error
+    return outcome.result
+  }
+
   /**
    * Sends the requests in order, as one JSON-RPC batch, and returns a receipt or an error for each. `areNew` says that
    * their transactions have never been sent before. The caller must hold one of the turns.
@@ -83,8 +93,8 @@ export class Gateways {
     const belowFloor = new Map<Receipt, InvalidReceiptError | undefined>()
     let sendings: Sending[]
     try {
-      // Relative options need the times of their chains. Any other request learns of a new chain from its receipt.
-      const chainIds = requests.filter(isRelative).flatMap(({ txs }) => txs.map(chainIdOf))
+      // A request's blocks need the times of its chains.
+      const chainIds = requests.flatMap(({ txs }) => txs.map(chainIdOf)).filter((id) => id > 0n)
       await this.network((network) => chainIds.every((id) => chainById(network, id)))
       const prepare = async (request: TimedRequest): Promise<Sending> => {
         const earlier = this.unresolved.find(request)
@@ -118,7 +128,7 @@ export class Gateways {
       const lookups = { pool: this.pool, network: this.known as Network, endMs: Date.now() + callTimeoutMs }
       for (const { request, copies, call } of sendings) {
         if (!call.outcome.error)
-          call.outcome = checkOptions(lookups.network, call.outcome.result, copies.sent, belowFloor.get(call.outcome.result))
+          call.outcome = checkOptions(lookups.network, call.outcome.result, { ...copies.sent, blocks: copies.wanted }, belowFloor.get(call.outcome.result))
         let error = call.outcome.error as KeelhaulError | undefined
         if (!error) continue
         if (needsLookup(call) && isForgotten(call))
@@ -126,7 +136,7 @@ export class Gateways {
         else if (needsLookup(call))
           error = await explainSpentNonce(lookups, request.txs, error, call.mayHaveRun, copies.firstSentMs)
         if (error.reason === 'outcome_unknown') this.unresolved.add(request, copies)
-        else if (error.reason === 'expired' || error.reason === 'promise_broken' || error.limitsPassed) {
+        else if (isOver(error)) {
           this.unresolved.remove(request)
           this.clock.forget()
         }
@@ -142,17 +152,29 @@ export class Gateways {
     const { txs, calledMs, sender: _, absolute, ...asked } = request
     const repeated = asRepeatOf(earlier, asked)
     if (repeated) return repeated
-    const sent = absolute ?? (await this.absolute(asked, calledMs, () => txs.map(chainIdOf)))
+    const chainIds = txs.map(chainIdOf)
+    const wanted = absolute ?? (await this.absolute(asked, calledMs, chainIds))
+    const naming = { chainIds, isDated: isNew || !hasFixedEnd(asked) }
+    const sent = txs.some(isBound) ? wanted : await this.named(wanted, naming) // A bound leg is admitted with no other terms.
     const firstSentMs = earlier?.firstSentMs ?? (isNew ? Date.now() : 0)
-    return { firstSentMs, asked, sent, haveOtherLimits: earlier !== undefined }
+    return { firstSentMs, asked, sent, wanted: wanted.blocks, haveOtherLimits: earlier !== undefined }
   }
 
-  /** Returns the options with which every copy of a request is sent. The client must know the request's chains. */
-  async absolute(options: Options, calledMs: number, chainIds: () => bigint[]): Promise<Options> {
+  /** Returns what a request's options mean for every copy. The client must know the request's chains. */
+  async absolute(options: Options, calledMs: number, chainIds: bigint[]): Promise<Options> {
     if (!isRelative(options)) return options
-    const origin = { chainIds: chainIds(), calledMs }
+    const origin = { chainIds, calledMs }
     const network = this.known as Network
     return absoluteOptions(network, await this.clock.read(network, origin), origin, options)
+  }
+
+  /** Returns absolute options with a first and a last block on each of a request's chains, if it is sent after the delay. */
+  async named(options: Options, { delayMs = 0, ...naming }: Omit<Naming, 'sentMs'> & { delayMs?: number }): Promise<Options> {
+    const network = this.known as Network
+    const chainIds = unnamedChains(network, options, naming.chainIds)
+    if (chainIds.length === 0) return options
+    const reading = await this.clock.readRoughly(chainIds)
+    return nameBlocks(network, reading, options, { ...naming, chainIds, sentMs: performance.now() + delayMs })
   }
 
   /** Returns the error of a request that could not be sent. */
@@ -194,9 +216,11 @@ export class Gateways {
     await this.checker()(async (network) => void (await verifySigner(network, receipt)))
   }
 
-  slots({ brief = false } = {}): Promise<Slot[]> {
+  async slots({ brief = false } = {}): Promise<Slot[]> {
     const method = { name: 'keelhaul_slots', brief, urgent: true }
-    return this.pool.call(method, (slots: Wire<Slot>[]) => slots.map(parseSlot))
+    const slots = await this.pool.call(method, (slots: Wire<Slot>[]) => slots.map(parseSlot))
+    this.clock.note(structuredClone(slots))
+    return slots
   }
 
   async nonce(chain: string, address: Address, { brief = false } = {}): Promise<number> {

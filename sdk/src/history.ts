@@ -12,14 +12,17 @@ const maxAttempts = 3
 
 /** How far a transaction's newest promise has come. */
 export type TransactionStatus = {
-  /** `included` means that every leg is in its block, and `final` that the promise is honored. */
-  stage: 'promised' | 'included' | 'final' | 'broken'
+  /**
+   * `included` means that every leg is in its block, and `final` that the promise is honored. One that has broken is
+   * `broken` only if every leg has missed. While some leg has landed or may land, it is `paid`.
+   */
+  stage: 'promised' | 'included' | 'final' | 'paid' | 'broken'
   promise: Statement
   /** The verified receipt, or null if no sequencer that answers has the signature any more. */
   receipt: Receipt | null
   /** What the beneficiary has received, in wei. */
   paid: bigint
-  /** For a broken promise, what has become of each leg's transaction. Only a missed one is safe to pay anew. */
+  /** For a broken promise, what has become of each leg's transaction. A missed one lands only if it is sent again, which `replace` rules out. */
   legs?: ('landed' | 'missed' | 'open' | 'pruned')[]
 }
 
@@ -29,7 +32,7 @@ export type PromiseRow = {
   timeMs: bigint
   settlementBlock: bigint
   promise: Statement
-  /** The status at the end of the period. Only an oracle from before release 5 says `unknown`. */
+  /** The status at the end of the period. */
   status: 'unknown' | 'pending' | 'honored' | 'broken'
   judgedMs?: bigint
 }
@@ -69,7 +72,8 @@ export function transactionStatus(pool: EndpointPool, gateways: Gateways, hash: 
     if (!promise.legs.some((leg) => leg.txHash === txHash)) throw new Error('the promise is for another transaction')
     const receipt = found.receipt.signature ? parseReceipt(found.receipt) : null
     if (receipt) await gateways.verifySigned(receipt)
-    return { stage: found.stage, promise, receipt, paid: parseQuantity(found.paid, 256), ...(found.legs && { legs: found.legs }) }
+    const mayLand = found.stage === 'broken' && promise.legs.some((_, i) => found.legs?.[i] !== 'missed')
+    return { stage: mayLand ? ('paid' as const) : found.stage, promise, receipt, paid: parseQuantity(found.paid, 256), ...(found.legs && { legs: found.legs }) }
   }
   return pool.call({ name: 'keelhaul_getTransactionStatus' }, accept, txHash)
 }

@@ -2,6 +2,7 @@ export { type KeelhaulActions, type KeelhaulConfig, keelhaulActions } from './ac
 export { bindBundle, bindingAddress, bindingGas, bundleOf, type UnsignedLeg } from './bundle.js'
 export { InvalidReceiptError, KeelhaulError, type Reason } from './errors.js'
 export type { Filter, Judged, Recorded, Verdict } from './events.js'
+export type { Fate } from './fates.js'
 export { defaultMaxGasPrice } from './fees.js'
 export type { AccountStatement, MovementRow, PromiseRow, TransactionStatus } from './history.js'
 export { type Network, parseNetwork, type Rollup, type Slot } from './network.js'
@@ -23,5 +24,6 @@ export {
   serializeReceipt,
   type Wire,
 } from './receipt.js'
+export { NotReplacedError, type Replacement, type Winner } from './replace.js'
 export type { SequencedFilter } from './sequenced.js'
-export { checkReceipt, verifyReceipt } from './verify.js'
+export { checkReceipt, type Validity, verifyReceipt, verifyReceiptAsOf } from './verify.js'

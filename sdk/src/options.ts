@@ -15,7 +15,11 @@ export type Options = {
    * @default the three blocks that are next when the request is admitted
    */
   maxBlocksAhead?: number
-  /** Limits the blocks on some of the request's chains. Once a `max` has closed, the request ends in `expired`. */
+  /**
+   * Limits the blocks on some of the request's chains. Once a `max` has closed, the request ends in `expired`. The client
+   * fills in the other bounds, unless the transactions are bound already. A `max` that it chooses closes about 16 s after
+   * the request is first sent, or else after the limits that are given.
+   */
   blocks?: readonly BlockRange[]
   /**
    * How long after the call the request may still be admitted. It then ends in `expired`. This does not depend on this

@@ -209,8 +209,9 @@ export class Payer {
    */
   private async isSpendable({ chainId, blockNumber }: Payout): Promise<boolean> {
     if (blockNumber === undefined) return false
-    const accept = (slots: { chainId: Hex; finalBlock: Hex; accepting: boolean }[]) => {
-      if (slots.every((slot) => BigInt(slot.chainId) !== chainId || BigInt(slot.finalBlock) >= blockNumber)) return true
+    const accept = (slots: { chainId: Hex; finalBlock?: Hex; accepting: boolean }[]) => {
+      const own = slots.find((slot) => BigInt(slot.chainId) === chainId)
+      if (!own || (own.finalBlock && BigInt(own.finalBlock) >= blockNumber)) return true // A gateway may not know the block.
       if (slots.some((slot) => slot.accepting)) return false
       throw new Error('the gateway may not hear the sequencers')
     }

@@ -1,5 +1,6 @@
 import { type Hex, isHex, type LocalAccount } from 'viem'
 import { max } from './amounts.js'
+import { hasFixedEnd } from './blocks.js'
 import { isTransient, isReason, KeelhaulError } from './errors.js'
 import { type Fees, mayPay, withHeadroom } from './fees.js'
 import type { Gateways } from './gateways.js'
@@ -19,12 +20,19 @@ const maxBatch = 256
 const maxBatchData = 4 << 20
 /** The size of the largest transaction that a gateway accepts, so no call can have more data. */
 const maxDataBytes = 128 << 10
+/** How long the signing of a batch may take before it is blamed for an expiry. */
+const slowSigningMs = 2_000
+
+/** Makes a request take nonces that other transactions have. Its relative options count from `calledMs`. */
+type Replacing = { nonces: { nonce: number; rivals: Hex[] }[]; calledMs: number }
 
 type Queued = {
   calls: readonly Call[]
   options: Options
   isBound: boolean
+  onSigned: SendOptions['onSigned']
   calledMs: number
+  nonces?: Replacing['nonces']
   resolve(receipt: Receipt): void
   reject(error: unknown): void
 }
@@ -32,7 +40,8 @@ type Queued = {
 /** Requests that are linked by their chains, and the number of hex digits in their call data. */
 type Batch = { requests: Queued[]; chains: Set<string>; dataSize: number }
 
-type SignedRequest = Queued & DraftRequest & { txs: Hex[] }
+/** `namedMs` is when a bound request's last blocks were chosen. It is unset if the caller has given them, or after a second choice. */
+type SignedRequest = Queued & DraftRequest & { txs: Hex[]; namedMs?: number | undefined }
 
 /**
  * Assigns nonces to one account's requests, signs them and sends those of each chain in order. Requests that are queued
@@ -64,12 +73,12 @@ export class Pipeline {
     return this.busy.size === 0 && this.queue.length === 0
   }
 
-  send(calls: readonly Call[], options: SendOptions): Promise<Receipt> {
+  send(calls: readonly Call[], options: SendOptions, replacing?: Replacing): Promise<Receipt> {
     return new Promise((resolve, reject) => {
       if (this.queue.length === maxQueued)
         throw new KeelhaulError('overloaded', 'the pipeline is full; wait for earlier requests')
       const calledMs = performance.now()
-      const queued = { calls: cloneCalls(calls), ...cloneSendOptions(options, calls), calledMs, resolve, reject }
+      const queued = { calls: cloneCalls(calls), ...cloneSendOptions(options, calls), calledMs, ...replacing, resolve, reject }
       if (this.isIdle) this.outdated = new Set(this.nonces.keys())
       this.queue.push(queued)
       if (this.isDispatchDue || usesAny(queued, this.busy)) return
@@ -126,7 +135,7 @@ export class Pipeline {
       if (pending.length > 0) this.fees.forget()
       for (const request of pending) {
         await pace()
-        request.txs = await signDrafts(this.account, this.fees, request, floors)
+        request.txs = await this.signDrafts(request, floors)
       }
     }
   }
@@ -139,6 +148,7 @@ export class Pipeline {
   private async sendRound(requests: SignedRequest[], floors: Map<bigint, bigint>): Promise<SignedRequest[]> {
     const sender = this.account.address
     const params = requests.map(({ options, calledMs, absolute, txs }) => ({ ...options, calledMs, sender, absolute, txs }))
+    const sentMs = performance.now()
     const outcomes = await this.gateways.promiseAll(params, { areNew: true })
     const again: SignedRequest[] = []
     const chainsWithGap = new Set<bigint>()
@@ -153,7 +163,14 @@ export class Pipeline {
       const paysMore = namesPrice && mayAnyPay(request.drafts, chainId, minGasPrice)
       const isBehindGap = isReason(outcome.error, 'nonce_too_high') && chainsWithGap.has(chainId)
       if (paysMore) floors.set(chainId, max(floors.get(chainId) ?? 0n, withHeadroom(minGasPrice)))
-      if (paysMore || isBehindGap) {
+      // A signer may be slow, as one that asks a person is. The blocks of a bound request were named before that.
+      const signingMs = sentMs - (request.namedMs ?? sentMs)
+      const wasSignedLate = isReason(outcome.error, 'expired') && signingMs > slowSigningMs
+      if (wasSignedLate) {
+        request.namedMs = undefined
+        request.absolute = await this.named(request.options, request.drafts, 2 * signingMs)
+      }
+      if (paysMore || isBehindGap || wasSignedLate) {
         again.push(request)
         for (const { chain } of request.drafts) chainsWithGap.add(chain.chainId)
       } else {
@@ -167,16 +184,31 @@ export class Pipeline {
   private async sign(queued: Queued): Promise<SignedRequest> {
     const { network, drafts } = await draftCalls(this.gateways, queued.calls)
     const nonces = new Map<string, number>()
-    for (const draft of drafts) {
-      draft.nonce = nonces.get(draft.chain.name) ?? (await this.firstNonce(draft.chain.name))
+    for (const [i, draft] of drafts.entries()) {
+      const replaced = queued.nonces?.[i]
+      draft.rivals = replaced?.rivals
+      draft.nonce = replaced?.nonce ?? nonces.get(draft.chain.name) ?? (await this.firstNonce(draft.chain.name))
       nonces.set(draft.chain.name, draft.nonce + 1)
     }
-    const chainIds = drafts.map(({ chain }) => chain.chainId)
-    const absolute = await this.gateways.absolute(queued.options, queued.calledMs, () => chainIds)
-    const request = { ...queued, network, drafts, absolute }
-    const txs = await signDrafts(this.account, this.fees, request)
+    const wanted = await this.gateways.absolute(queued.options, queued.calledMs, chainIdsOf(drafts))
+    // Any other request gets its blocks when it is sent.
+    const absolute = queued.isBound ? await this.named(wanted, drafts, 0) : wanted
+    const namedMs = queued.isBound && !hasFixedEnd(wanted) ? performance.now() : undefined
+    const request = { ...queued, network, drafts, absolute, namedMs }
+    const txs = await this.signDrafts(request)
     for (const [chain, nonce] of nonces) this.nonces.set(chain, nonce)
     return { ...request, txs }
+  }
+
+  /** Returns the options of a new request that will be sent after a delay, with all its blocks. */
+  private named(options: Options, drafts: Draft[], delayMs: number): Promise<Options> {
+    return this.gateways.named(options, { chainIds: chainIdsOf(drafts), delayMs, isDated: true })
+  }
+
+  private async signDrafts(request: Queued & DraftRequest, floors?: Map<bigint, bigint>): Promise<Hex[]> {
+    const txs = await signDrafts(this.account, this.fees, request, floors)
+    await request.onSigned?.({ ...structuredClone(request.absolute), txs: [...txs] })
+    return txs
   }
 
   /** Returns the nonce of a request's first call on a chain. */
@@ -221,6 +253,8 @@ function splitIntoBatches(queue: Queued[], busy: Set<string>): { batches: Batch[
   }
   return { batches, rest }
 }
+
+const chainIdsOf = (drafts: Draft[]) => drafts.map(({ chain }) => chain.chainId)
 
 function usesAny({ calls }: Queued, chains: Set<string>): boolean {
   return calls.some((call) => chains.has(call.chain))

@@ -105,7 +105,7 @@ export async function* sequenced(
       const askedForAge = next === undefined && ageMs !== undefined
       if (askedForAge && !closeAllowanceMs && isReason(error, 'pruned'))
         closeAllowanceMs = Math.max(promptStartMs, 1.5 * (performance.now() - triedMs))
-      else if (askedForAge && isReason(error, 'pruned', 'malformed')) needsRecord = true
+      else if (askedForAge && isReason(error, 'pruned')) needsRecord = true
       else if (count === 'untried' && isReason(error, 'pruned')) count = 'pruned'
       else if (endsStream(error)) throw error
     }

@@ -1,13 +1,13 @@
 // This file prices, binds and signs the calls of one request.
-import type { Address, Hex, LocalAccount } from 'viem'
-import { min } from './amounts.js'
+import { type Address, type Hex, type LocalAccount, parseTransaction } from 'viem'
+import { max, min } from './amounts.js'
 import { bindBundle, withBindingGas } from './bundle.js'
 import { KeelhaulError } from './errors.js'
-import { type Fees, type Pricing, uniqueFees } from './fees.js'
-import { minGas } from './gas.js'
+import { type Fees, mayPay, type Pricing, uniqueFees } from './fees.js'
+import { headerBaseFee, minGas } from './gas.js'
 import type { Gateways } from './gateways.js'
 import type { Network, Rollup } from './network.js'
-import { cloneOptions, type Options } from './options.js'
+import { cloneOptions, type Options, type Request } from './options.js'
 
 /** A transaction that still lacks its nonce and signature. Here, "call" never means a JSON-RPC call. */
 export type Call = Pricing & {
@@ -28,17 +28,23 @@ export type SendOptions = Options & {
    * @default true for several calls, or with `beneficiary`
    */
   bind?: boolean
+  /**
+   * Is called each time that the client has signed the request, before it sends that version. Keep the argument in order to
+   * cancel, replace or repeat the request, also while it waits. If this throws, that version is not sent.
+   */
+  onSigned?: (request: Request) => void | Promise<void>
 }
 
 /** Is `cloneOptions` for a request of these calls, and says whether they are bound. */
-export function cloneSendOptions({ bind, ...rest }: SendOptions, calls: readonly Call[]) {
+export function cloneSendOptions({ bind, onSigned, ...rest }: SendOptions, calls: readonly Call[]) {
   if (typeof (bind ?? false) !== 'boolean') throw new KeelhaulError('malformed', 'malformed: bind is true or false')
+  if (onSigned != null && typeof onSigned !== 'function') throw new KeelhaulError('malformed', 'malformed: onSigned is a function')
   const options = cloneOptions(rest)
-  return { options, isBound: bind ?? (calls.length > 1 || options.beneficiary !== undefined) }
+  return { options, onSigned, isBound: bind ?? (calls.length > 1 || options.beneficiary !== undefined) }
 }
 
-/** A call on its way to a signature. `gas` does not count a binding, and `price` is that of the latest signature. */
-export type Draft = { call: Call; chain: Rollup; gas: bigint; nonce: number; price: bigint }
+/** A call on its way to a signature. `gas` does not count a binding, `price` is that of the latest signature, and `rivals` are what it replaces. */
+export type Draft = { call: Call; chain: Rollup; gas: bigint; nonce: number; price: bigint; rivals?: Hex[] }
 
 /** Returns the drafts of some calls, without their nonces and prices, and the network that has their chains. */
 export async function draftCalls(gateways: Gateways, calls: readonly Call[]) {
@@ -65,14 +71,27 @@ export async function signDrafts(account: LocalAccount, fees: Fees, request: Dra
   const { drafts, absolute, isBound } = request
   for (const draft of drafts) draft.price = await fees.price(draft.call, draft.chain, floors?.get(draft.chain.chainId))
   if (absolute.penalty) raisePrices(request, absolute.penalty)
-  const legs = drafts.map(({ call: { to, value, data }, chain, nonce, gas, price }) => ({
+  const legs = drafts.map(({ call: { to, value, data }, chain, nonce, gas }, i) => ({
     from: account.address,
-    tx: { chainId: Number(chain.chainId), nonce, to, value, data, gas, ...uniqueFees(price, chain) },
+    tx: { chainId: Number(chain.chainId), nonce, to, value, data, gas, ...feesOf(drafts[i] as Draft) },
   }))
   const signed: Hex[] = []
   for (const tx of isBound ? bindBundle(legs, absolute).txs : legs.map((leg) => leg.tx))
     signed.push(await account.signTransaction(tx))
   return signed
+}
+
+/** Returns a draft's tip and fee cap. They are above those of its rivals, unless its call may not pay that. */
+function feesOf({ call, chain, price, rivals }: Draft) {
+  const fees = uniqueFees(price, chain)
+  if (!rivals) return fees
+  let { maxFeePerGas, maxPriorityFeePerGas } = fees
+  for (const rival of rivals.map((tx) => parseTransaction(tx))) {
+    maxFeePerGas = max(maxFeePerGas, (rival.maxFeePerGas ?? rival.gasPrice ?? 0n) + 1n)
+    maxPriorityFeePerGas = max(maxPriorityFeePerGas, (rival.maxPriorityFeePerGas ?? rival.gasPrice ?? 0n) + 1n)
+  }
+  const paid = min(maxFeePerGas, headerBaseFee(chain) + maxPriorityFeePerGas)
+  return mayPay(call, paid) ? { maxFeePerGas, maxPriorityFeePerGas } : fees
 }
 
 /** Returns the penalty that each wei of a draft's price buys. */

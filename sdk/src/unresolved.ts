@@ -1,19 +1,17 @@
 // This file holds what the client does about requests whose outcome it has not learned.
-import { type Hash, type Hex, keccak256, parseTransaction, recoverTransactionAddress } from 'viem'
-import type { TransactionSerialized } from 'viem'
+import { type Hash, type Hex, keccak256, parseTransaction } from 'viem'
 import type { EndpointPool } from './endpoint-pool.js'
 import { isReason, KeelhaulError } from './errors.js'
+import { blockOf, hasHistorySince, isSpent, nonceOf } from './fates.js'
 import { chainById, type Network } from './network.js'
 import { haveSameLimits, type Options, type Request } from './options.js'
 import { sleep } from './pacing.js'
-import { parseQuantity, requestId } from './receipt.js'
+import { requestId } from './receipt.js'
 
 /** How many such requests the client remembers: those of four full pipelines. */
 const maxUnresolved = 65_536
 const pollIntervalMs = 200
 const depositVault = '0x4b65656c6861756c000000000000000000000002'
-/** How far this machine's clock may be ahead of the sequencers'. It is twice what a receipt's check allows. */
-const clockMarginMs = 60_000
 
 /** Reports that the chain cannot tell whether a transaction was included, now or later. */
 class MayBePrunedError extends KeelhaulError {
@@ -34,6 +32,8 @@ export type SentCopies = {
   asked: Options
   /** Their absolute form. */
   sent: Options
+  /** `sent.blocks` without the bounds that the client has chosen. An earlier promise need not be within those. */
+  wanted: Options['blocks']
   /** An earlier call had other options, so its copies may expire later. */
   haveOtherLimits: boolean
 }
@@ -110,7 +110,7 @@ export async function explainSpentNonce(
     'outcome_unknown: a nonce is taken, and the chain has not shown by which transaction; send the same request again'
   try {
     for (; Date.now() < lookups.endMs; await sleep(pollIntervalMs)) {
-      if ((await isReplaced(lookups, txs, firstSentMs)) || (await usesNonceTwice(txs))) return refusal
+      if ((await isReplaced(lookups, txs, firstSentMs)) || (await usesNonceTwice(lookups.network, txs))) return refusal
       if (mayHaveRun) continue
       refusal.mayBePromised = true
       refusal.message =
@@ -149,17 +149,9 @@ function alreadyIncluded(index: number, hash: Hash, place: string): KeelhaulErro
 }
 
 /** Reports whether two of `txs` have the same chain, sender and nonce. No copy of such a request can be admitted. */
-async function usesNonceTwice(txs: readonly Hex[]): Promise<boolean> {
-  const uses = new Set<string>()
-  for (const tx of txs) {
-    const { chainId, nonce = 0 } = parseTransaction(tx)
-    uses.add(`${chainId} ${await senderOf(tx)} ${nonce}`)
-  }
-  return uses.size < txs.length
-}
-
-function senderOf(tx: Hex) {
-  return recoverTransactionAddress({ serializedTransaction: tx as TransactionSerialized })
+async function usesNonceTwice(network: Network, txs: readonly Hex[]): Promise<boolean> {
+  const uses = await Promise.all(txs.map((tx) => nonceOf(network, tx)))
+  return new Set(uses.map(({ id }) => id)).size < txs.length
 }
 
 /**
@@ -167,27 +159,13 @@ function senderOf(tx: Hex) {
  * if one of `txs` is in a block, and `MayBePrunedError` if one may have been.
  */
 async function isReplaced({ pool, network }: Lookups, txs: readonly Hex[], firstSentMs: number): Promise<boolean> {
-  const spentOn = new Set<string>() // the paths of the chains on which a nonce is used
+  const spentOn = new Set<string>() // the chains on which a nonce is used
   for (const [i, tx] of txs.entries()) {
-    const { chainId = 0, nonce = 0 } = parseTransaction(tx)
-    const chain = chainById(network, BigInt(chainId))?.name
-    const path = `chain/${chain}`
-    const sender = await senderOf(tx)
-    // The nonce is read first, so that a transaction that is included meanwhile is not taken for another.
-    const readNonce = (count: Hex) => parseQuantity(count)
-    const finalNonce = await pool.call({ name: 'eth_getTransactionCount', path }, readNonce, sender, 'finalized')
-    const readBlock = (included: { blockNumber: Hex } | null) => included && parseQuantity(included.blockNumber)
-    const block = await pool.call({ name: 'eth_getTransactionReceipt', path }, readBlock, keccak256(tx))
-    if (block !== null) throw alreadyIncluded(i, keccak256(tx), `block ${block} of ${chain}`)
-    if (finalNonce > nonce) spentOn.add(path)
+    const use = await nonceOf(network, tx)
+    if (await isSpent(pool, use)) spentOn.add(use.chain)
+    const block = await blockOf(pool, use.chain, keccak256(tx))
+    if (block !== null) throw alreadyIncluded(i, keccak256(tx), `block ${block} of ${use.chain}`)
   }
-  // A chain answers a look-up of a pruned transaction as if the transaction had never been included.
-  const holdsHistory = (earliest: { number: Hex; timestamp: Hex }) =>
-    parseQuantity(earliest.number) <= 1n ||
-    Number(parseQuantity(earliest.timestamp)) * 1000 + clockMarginMs <= firstSentMs
-  for (const path of spentOn) {
-    const isHeld = await pool.call({ name: 'eth_getBlockByNumber', path }, holdsHistory, 'earliest', false)
-    if (!isHeld) throw new MayBePrunedError()
-  }
+  for (const chain of spentOn) if (!(await hasHistorySince(pool, chain, firstSentMs))) throw new MayBePrunedError()
   return spentOn.size > 0
 }

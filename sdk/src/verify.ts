@@ -24,7 +24,7 @@ export type CurrentNetwork = Network & { listedAt: bigint }
 
 const halfCurveOrder = 0x7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a0n
 /** How far this machine's clock may differ from the clocks of the chains. */
-const maxClockSkewMs = 30_000n
+export const maxClockSkewMs = 30_000n
 
 /** A request, with the account that signed it if the client has done that. */
 type OwnRequest = Request & { sender?: Address }
@@ -45,6 +45,31 @@ export async function verifyReceipt(network: Signers, receipt: Receipt): Promise
   const flaw = `its deadline is settlement block ${deadline}, and should be at least ${earliest}`
   if (deadline < earliest) throw new InvalidReceiptError('deadline', flaw, receipt)
   return signer
+}
+
+/** Says how far an offline check holds, since a saved `Network` cannot know what has happened since. */
+export type Validity = {
+  /** The settlement block whose list of signers the check has used, or an earlier one. */
+  asOfBlock: bigint
+  /**
+   * Is set if the receipt's key may have been retired since, early enough that the receipt binds nobody. Without it, the
+   * receipt binds whatever has happened to the key.
+   */
+  needsNewerNetwork: boolean
+}
+
+/** Is `verifyReceipt`, but returns how far its result holds. */
+export async function verifyReceiptAsOf(network: Network, receipt: Receipt): Promise<Validity> {
+  await verifyReceipt(network, receipt)
+  return validityOf(network, receipt)
+}
+
+async function validityOf(network: Network, receipt: Receipt): Promise<Validity> {
+  const asOfBlock = network.settlement?.number ?? 0n
+  const { promise, batch, signature } = asSettlementReads(receipt)
+  const signer = await signerOf(hashBatch(network.domain, batch), signature)
+  const isListed = network.signers.some((listed) => signer && isAddressEqual(listed, signer))
+  return { asOfBlock, needsNewerNetwork: isListed && promise.deadline > lastSureDeadline({ ...network, listedAt: asOfBlock }) }
 }
 
 /** Is `verifyReceipt` without the check of the deadline. */
@@ -126,14 +151,17 @@ function asSettlementReads(receipt: Receipt): Receipt {
  * the list is. An honest deadline is far below it.
  */
 function checkSignerLasts(network: CurrentNetwork, receipt: Receipt) {
-  const inBlocks = (ms: bigint) => (ms + network.settlementBlockMs - 1n) / network.settlementBlockMs
-  // This is how far the record's rules let a key's registration reach beyond its listing.
-  const lead = 2n * network.graceBlocks + inBlocks(15n * network.slotMs) + inBlocks(120_000n)
   const { deadline } = receipt.promise
-  const last = network.listedAt + lead
+  const last = lastSureDeadline(network)
   const flaw = `its deadline is settlement block ${deadline}, and its signer is known to bind only up to ${last}`
   const advice = 'check it against a newer network before you pay again'
   if (deadline > last) throw new InvalidReceiptError('deadline', `${flaw}; ${advice}`, receipt)
+}
+
+/** Returns how far the record's rules let a key's registration reach beyond its listing. */
+function lastSureDeadline(network: CurrentNetwork): bigint {
+  const inBlocks = (ms: bigint) => (ms + network.settlementBlockMs - 1n) / network.settlementBlockMs
+  return network.listedAt + 2n * network.graceBlocks + inBlocks(15n * network.slotMs) + inBlocks(120_000n)
 }
 
 function hashPair(a: Hash, b: Hash): Hash {
@@ -145,9 +173,10 @@ function hashPair(a: Hash, b: Hash): Hash {
  * request's transactions as its legs, the beneficiary that `Options` describes, a fair penalty and deadline,
  * and must meet the request's options. `answeredMs` is the time at which the receipt arrived. Without it, this function
  * does not check how far ahead the blocks are, or how much of the claim window is left. With it, the network's settlement
- * block, if it has one, must be so recent that the receipt binds even if its key has been retired since.
+ * block, if it has one, must be so recent that the receipt binds even if its key has been retired since. The result says
+ * how far the check holds.
  */
-export async function checkReceipt(network: Network, receipt: Receipt, request: Request, answeredMs?: number) {
+export async function checkReceipt(network: Network, receipt: Receipt, request: Request, answeredMs?: number): Promise<Validity> {
   if (answeredMs !== undefined) network = { ...network, predecessors: [] } // They answer no request any more.
   request = cloneRequest(request)
   const belowFloor = await checkTerms(network, receipt, request)
@@ -159,10 +188,11 @@ export async function checkReceipt(network: Network, receipt: Receipt, request: 
     throw new InvalidReceiptError(flaw, `${unmet}; ${advice}`, receipt)
   }
   if (belowFloor) throw belowFloor
-  if (await oldSignerOf(network, receipt)) return
+  if (await oldSignerOf(network, receipt)) return validityOf(network, receipt)
   if (answeredMs !== undefined && network.settlement)
     checkSignerLasts({ ...network, listedAt: network.settlement.number }, receipt)
   checkTimes(network, receipt, request, { answeredMs, lost: lostBlocks(network, receipt) })
+  return validityOf(network, receipt)
 }
 
 /** Returns how many blocks settlement may have lost in outages, if the network was saved long before a promise. */

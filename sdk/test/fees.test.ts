@@ -207,6 +207,7 @@ test('the price of a new account is paid up to the ceiling', async (t) => {
 
 test('suggestions are asked for only when they may be wrong', async (t) => {
   t.mock.timers.enable({ apis: ['Date'], now: Date.now() })
+  t.mock.method(performance, 'now', () => Date.now()) // Otherwise the machine would seem to have slept.
   const market = new Market(flat(baseFee), baseFee)
   const { send } = await market.connect(t)
   async function sendAfter(ms: number, price: bigint, quotes: number) {

@@ -1,5 +1,5 @@
 // These tests need a network, which `go test ./e2e/wallet` starts for them.
-import { bindBundle, bundleOf, keelhaulActions, requestId } from '@keelhaul/sdk'
+import { bindBundle, bundleOf, keelhaulActions, type Request, requestId, type Slot } from '@keelhaul/sdk'
 import { build } from 'esbuild'
 import assert from 'node:assert/strict'
 import { spawn } from 'node:child_process'
@@ -147,6 +147,29 @@ describe('against a network', { concurrency: 2 }, () => {
     const otterby = (await newClient().keelhaul.getSlots())[5]
     assert.deepEqual([reason, chainId], ['underpriced', otterby?.chainId])
     assert.ok(minGasPrice > baseFee && otterby && otterby.suggestedGasPrice > baseFee)
+  })
+
+  test('a bundle that waits is canceled or replaced, and one that is promised is not', async () => {
+    const { keelhaul } = newClient()
+    const calls = ['ferrow', 'quay'].map((chain) => ({ chain, to: friend, value: 1n }) as const)
+    /** Sends the bundle, and returns as soon as it is signed. */
+    const start = async (slotsAhead: bigint) => {
+      const [{ chainId, openBlock }] = (await keelhaul.getSlots()) as [Slot]
+      return new Promise<{ txs: readonly Hex[]; ended: Promise<string> }>((resolve) => {
+        const onSigned = ({ txs }: Request) => resolve({ txs, ended })
+        const sent = keelhaul.send({ calls, blocks: [{ chainId, min: openBlock + slotsAhead }], onSigned })
+        const ended = sent.then(() => 'promised', (error) => error.reason)
+      })
+    }
+    for (const verb of ['cancel', 'replace'] as const) {
+      const { txs, ended } = await start(4n)
+      const { winner, originals, fates } = await keelhaul[verb]({ txs })
+      assert.deepEqual([winner, originals, fates, await ended], ['replacement', ['replaced', 'replaced'], ['landed', 'landed'], 'nonce_too_low'])
+    }
+    const { txs, ended } = await start(0n)
+    assert.equal(await ended, 'promised')
+    await assert.rejects(keelhaul.cancel({ txs }), { reason: 'already_included' })
+    assert.deepEqual(await keelhaul.getFates({ txs }), ['landed', 'landed'])
   })
 
   test('a bundle gets its quoted terms, and a bound leg gets nothing alone', async () => {

@@ -34,14 +34,15 @@ export const [{ txs, receipt: good }] = vectors.valid
 
 /**
  * Starts a gateway that answers with each item of `script` in turn, and then repeats the last item. It answers
- * `keelhaul_network` outside the script.
+ * `keelhaul_network` and `keelhaul_slots` outside the script.
  */
 export function gateway(t: TestContext, ...script: (Reason | 'crash' | 'silence' | object)[]) {
   return serve(t, async (request, response) => {
     if (request.method === 'GET') return void response.end() // A probe has no calls.
     const described = JSON.parse(JSON.stringify(network, (_, v) => (typeof v === 'bigint' ? toHex(v) : v)))
     const [{ id, method }] = (await json(request)) as [{ id: number; method: string }]
-    const answer = method === 'keelhaul_network' ? described : script.length > 1 ? script.shift() : script[0]
+    const unscripted = { keelhaul_network: described, keelhaul_slots: [] }[method]
+    const answer = unscripted ?? (script.length > 1 ? script.shift() : script[0])
     if (answer === 'crash') response.destroy()
     else if (typeof answer === 'object') response.end(JSON.stringify([{ id, result: answer }]))
     else if (answer !== 'silence')

@@ -90,7 +90,7 @@ test('a request that is not answered holds up none on another chain', async (t) 
     keelhaul_network: () => network,
     keelhaul_slots: () => slots,
     eth_getTransactionCount: () => '0x0',
-    keelhaul_promise: ({ blocks }: Options) => (blocks && isHeld ? 'unavailable' : 'block_full'),
+    keelhaul_promise: ({ blocks }: Options) => (Number(blocks?.[0]?.min) === 43 && isHeld ? 'unavailable' : 'block_full'),
   })
   const { keelhaul } = createClient({ account, transport: http(url) }).extend(keelhaulActions())
   const held = keelhaul.send({ calls: [{ chain: '1', to: zeroAddress }], blocks: [{ chainId: 1n, min: 43n }] })

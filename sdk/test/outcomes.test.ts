@@ -92,6 +92,16 @@ test('a wait finds an old payout, and passes a gateway that is cut off', async (
   assert.deepEqual(await new Payer(pool, pool, {} as Gateways).wait(payout, AbortSignal.timeout(60_000)), payout)
 })
 
+test('a wait for a payout takes an absent final block for unknown', async (t) => {
+  const payout: Payout = { hash: '0x', account: '0x', nonce: 0n, chainId: 1n, to: '0x', amount: 1n, status: 'credited', blockNumber: 9n }
+  const answers = [undefined, 9n].map((finalBlock) => [{ chainId: 1n, finalBlock, accepting: true }])
+  let looks = 0
+  const keelhaul_getPayouts = () => ++looks && accountAt(1n, payout)
+  const pool = new EndpointPool([await serveMethods(t, { keelhaul_getPayouts, keelhaul_slots: scripted(...answers) })])
+  assert.deepEqual(await new Payer(pool, pool, {} as Gateways).wait(payout, AbortSignal.timeout(60_000)), payout)
+  assert.equal(looks, 2) // The first answer is neither a failure of the gateway nor a yes.
+})
+
 test("a repeat with the error's options keeps them through an outage, and then expires", async (t) => {
   const late = lateAnswers(t)
   let isDown = false

@@ -9,6 +9,7 @@ import {
   type Statement,
   serializeReceipt,
   verifyReceipt,
+  verifyReceiptAsOf,
 } from '@keelhaul/sdk'
 import assert from 'node:assert/strict'
 import { describe, test } from 'node:test'
@@ -102,7 +103,8 @@ test('a new receipt is not accepted on the word of an old list of signers', asyn
   const { promise } = parseReceipt(good)
   const saved = { ...network, settlement: { number: 0n, timeMs: genesisTimeMs - 1000n * network.settlementBlockMs } }
   const receipt = await sign(signer, domain, { ...promise, deadline: promise.deadline + 1000n })
-  await checkReceipt(saved, receipt, { txs })
+  assert.deepEqual(await checkReceipt(saved, receipt, { txs }), { asOfBlock: 0n, needsNewerNetwork: true })
+  assert.deepEqual(await verifyReceiptAsOf(network, parseReceipt(good)), { asOfBlock: 80n, needsNewerNetwork: false })
   await assert.rejects(checkReceipt(saved, receipt, { txs }, Date.now()), /newer network/)
 })
 

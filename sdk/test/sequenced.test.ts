@@ -12,7 +12,7 @@ import { scripted, serve } from './support.js'
 const limit = () => AbortSignal.timeout(30_000)
 
 /** Returns a client of a gateway that is slow to start a stream, and that ends one with a `from` by naming that. */
-async function slowGateway(t: TestContext, ifAsksForAge = 'malformed', changesOfBlock = (_tag: string) => ({})) {
+async function slowGateway(t: TestContext, ifAsksForAge = 'pruned', changesOfBlock = (_tag: string) => ({})) {
   const timeMs = BigInt(Date.now() + 3_600_000)
   const block = { number: 80n, timeMs, settlementBlockMs: 1000n, firstSequence: 5n, statementCount: 2n }
   const sockets = new (createRequire(import.meta.url)('ws').WebSocketServer)({ noServer: true })

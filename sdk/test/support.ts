@@ -1,4 +1,5 @@
 import { hashBatch, hashPromise, type Domain, type Receipt, type Statement } from '@keelhaul/sdk'
+import { readFileSync } from 'node:fs'
 import { createServer, type RequestListener } from 'node:http'
 import type { AddressInfo } from 'node:net'
 import { json } from 'node:stream/consumers'
@@ -9,6 +10,12 @@ import { type PrivateKeyAccount, toHex } from 'viem'
 export async function sign(signer: PrivateKeyAccount, domain: Domain, promise: Statement): Promise<Receipt> {
   const batch = { epoch: 1n, firstSequence: promise.sequence, count: 1, root: hashPromise(promise) }
   return { promise, batch, proof: [], signature: await signer.sign({ hash: hashBatch(domain, batch) }) }
+}
+
+/** Reads a table that the Go client's tests read too. Its numbers become bigints. */
+export function readCases<T>(name: string): T[] {
+  const text = readFileSync(new URL(`../../../promise/testdata/${name}`, import.meta.url), 'utf8')
+  return JSON.parse(text, (_, value) => (typeof value === 'number' ? BigInt(value) : value))
 }
 
 /** Serves HTTP until the test ends, and returns the URL. */
@@ -28,13 +35,13 @@ export function serveMethods(t: TestContext, methods: Methods): Promise<string> 
   return serve(t, async (request, response) => {
     if (request.method === 'GET') return void response.end() // A probe has no calls.
     const calls = (await json(request)) as { id: number; method: string; params: never[] }[]
-    const answers = calls.map(({ id, method, params }) => {
-      const result = methods[method]?.(...params)
+    const answers = calls.map(async ({ id, method, params }) => {
+      const result = await methods[method]?.(...params)
       if (result instanceof Object && 'error' in result) return { id, ...result }
       const isReason = typeof result === 'string' && !result.startsWith('0x')
       return isReason ? { id, error: { message: result, data: { reason: result } } } : { id, result }
     })
-    response.end(JSON.stringify(answers, (_, value) => (typeof value === 'bigint' ? toHex(value) : value)))
+    response.end(JSON.stringify(await Promise.all(answers), (_, value) => (typeof value === 'bigint' ? toHex(value) : value)))
   })
 }
 

@@ -48,6 +48,7 @@ test('the refusal of a request that has waited is believed', async (t) => {
   const url = await serve(t, async (request, response) => {
     const [{ id, method }] = (await json(request)) as [{ id: number; method: string }]
     if (method === 'keelhaul_network') return void response.end(`[{"id":${id},"result":${toJson(network)}}]`)
+    if (method === 'keelhaul_slots') return void response.end(`[{"id":${id},"result":[]}]`)
     asked.push(method)
     if (method === 'keelhaul_promise') while (asked.length < 3) await sleep(10)
     const reason = method === 'keelhaul_promise' ? 'underpriced' : 'unavailable'

@@ -117,6 +117,7 @@ test('requests that wait in the book hold up no others', async (t) => {
   const answer = async (body: string) => {
     const [{ id, method, params }] = JSON.parse(body)
     if (method === 'keelhaul_network') return `[{"id":${id},"result":${toJson(network)}}]`
+    if (method === 'keelhaul_slots') return `[{"id":${id},"result":[]}]`
     if (seen.add(params[0].salt).size === salts.length) book.dispatchEvent(new Event('full'))
     await allHaveArrived
     connectionsThen ||= connections.size

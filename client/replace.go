@@ -1,0 +1,328 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/ecdsa"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// Nothing can take a signed transaction back, but a chain uses each nonce once. So Cancel and Replace sign other
+// transactions with the same nonces, and report which ones a final block has. See journal/cancel-and-replace.md.
+
+const (
+	// replaceTimeout outlasts the deadline of a promise that is made at the call.
+	replaceTimeout = time.Minute
+	// replacePause is the time between two looks at the chains, and between two attempts.
+	replacePause = 500 * time.Millisecond
+)
+
+// A Winner says which transactions have used the nonces of a Replacement, in final blocks.
+type Winner string
+
+const (
+	// ReplacementWon means that the new transactions have landed, and that the originals never can.
+	ReplacementWon Winner = "replacement"
+	// OriginalWon means that the originals have landed, and that the new transactions never can.
+	OriginalWon Winner = "original"
+	// OtherWon means that neither can land, because the key has signed yet other transactions with those nonces.
+	OtherWon Winner = "other"
+	// MixedWinners means that the nonces have gone different ways, as after a bundle of which one leg has missed.
+	MixedWinners Winner = "mixed"
+	// WinnerPruned means that the nonces are used, and that the chains no longer know by which transactions.
+	WinnerPruned Winner = "pruned"
+	// NoWinnerYet means that some nonce is not known to be used, so that any transaction with it may still land.
+	NoWinnerYet Winner = "open"
+)
+
+// A Replacement is the outcome of Cancel or Replace.
+type Replacement struct {
+	Winner Winner
+	// Originals has the fate of each transaction that was given, as Client.Fates tells it.
+	Originals []LegFate
+	// Txs has every transaction that the call has signed, and Fates the fate of each.
+	Txs   []*types.Transaction
+	Fates []LegFate
+	// Receipt is that of the new transactions, or nil if they got none. If their promise broke, it is paid as any other.
+	Receipt *promise.Receipt
+}
+
+// Cancel is Replace with transfers of nothing to the key's own address, for which only the fees are paid. It also cancels
+// what is left of a bundle of which some legs have landed. maxGasPrice is as in a Call.
+func (c *Client) Cancel(ctx context.Context, key *ecdsa.PrivateKey, originals []*types.Transaction, maxGasPrice uint64) (*Replacement, error) {
+	r, err := c.newReplacer(ctx, key, originals)
+	if err != nil {
+		return nil, err
+	}
+	for _, use := range r.nonces {
+		r.calls = append(r.calls, Call{Chain: use.chain, To: use.sender, MaxGasPrice: maxGasPrice})
+	}
+	r.mayBePartial = true
+	return r.run(ctx, Options{Binding: BindNever})
+}
+
+// Replace signs calls with the nonces that the key has used in originals, asks for one promise for them, and waits until
+// final blocks have used those nonces. At most one transaction lands for each nonce, whatever fails. There is one call
+// for each nonce, in their order and on the same chain; without any, those of Network.CallsOf are used. The originals may
+// include other senders' legs, and several versions with one nonce. A call without a Tip outbids them by a wei if its
+// MaxGasPrice allows, which takes it past an original that waits on the same connection.
+//
+// A promise cannot be withdrawn, so originals that have one win unless it breaks. The error is nil only if the Winner is
+// ReplacementWon. It is ErrAlreadyIncluded if an original has landed, and ErrOutcomeUnknown if the new transactions may
+// still land after a minute, or when ctx ends. After any error that comes with a Replacement, do not pay anew with other
+// nonces. Pass the originals and Replacement.Txs to Fates, or to Replace or Cancel again.
+func (c *Client) Replace(
+	ctx context.Context, key *ecdsa.PrivateKey, originals []*types.Transaction, options Options, calls ...Call,
+) (*Replacement, error) {
+	r, err := c.newReplacer(ctx, key, originals)
+	if err == nil && len(calls) == 0 {
+		calls, err = c.Network().CallsOf(r.pipeline.address, originals)
+	}
+	if err == nil {
+		r.calls, err = cloneCalls(calls)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !slices.EqualFunc(r.calls, r.nonces, func(call Call, use nonceUse) bool { return call.Chain == use.chain }) {
+		return nil, fmt.Errorf("%w: give one call for each nonce of the originals, in their order and on the same chain", ErrMalformed)
+	}
+	return r.run(ctx, options.clone())
+}
+
+// CallsOf returns what a sender's transactions do, with one call for the first transaction of each nonce.
+func (n *Network) CallsOf(sender common.Address, txs []*types.Transaction) (calls []Call, err error) {
+	var uses []nonceUse
+	for _, tx := range txs {
+		use, err := n.nonceOf(tx)
+		if err != nil {
+			return nil, err
+		}
+		if use.sender != sender || slices.Contains(uses, use) {
+			continue
+		}
+		if tx.To() == nil {
+			return nil, fmt.Errorf("%w: a transaction that creates a contract cannot be signed anew as a call", ErrMalformed)
+		}
+		gas := tx.Gas()
+		if isBound(tx) {
+			gas = max(minGas(tx.Data()), gas-min(gas, promise.BindingGas))
+		}
+		uses, calls = append(uses, use), append(calls, Call{Chain: use.chain, To: *tx.To(), Value: tx.Value(), Data: tx.Data(), Gas: gas})
+	}
+	return calls, nil
+}
+
+// A replacer does one call of Cancel or Replace.
+type replacer struct {
+	pipeline *Pipeline
+	called   time.Time
+	// watch has the originals, of which there are that many, and then the new transactions.
+	watch     fateWatch
+	originals int
+	// calls[i] takes nonces[i].
+	nonces []nonceUse
+	calls  []Call
+	// mayBePartial is set if some of the calls may be sent without the others.
+	mayBePartial bool
+
+	receipt *promise.Receipt
+	// mayLand is set once new transactions have or may have a promise.
+	mayLand bool
+}
+
+func (c *Client) newReplacer(ctx context.Context, key *ecdsa.PrivateKey, originals []*types.Transaction) (*replacer, error) {
+	r := &replacer{pipeline: c.Pipeline(ctx, key), called: time.Now(), originals: len(originals)}
+	if err := c.knowChains(ctx, (&Request{Txs: originals}).chainIDs()); err != nil {
+		return nil, err
+	}
+	if err := r.watch.add(c.Network(), originals); err != nil {
+		return nil, err
+	}
+	for _, use := range r.watch.uses {
+		if use.sender == r.pipeline.address && !slices.Contains(r.nonces, use) {
+			r.nonces = append(r.nonces, use)
+		}
+	}
+	if len(r.nonces) == 0 || len(r.nonces) > promise.MaxLegs {
+		return nil, fmt.Errorf("%w: give transactions with 1 to %d nonces of %s", ErrMalformed, promise.MaxLegs, r.pipeline.address)
+	}
+	return r, nil
+}
+
+// run sends the calls until they have a promise or cannot get one, and waits for the winner.
+func (r *replacer) run(ctx context.Context, options Options) (*Replacement, error) {
+	ctx, cancel := context.WithTimeout(ctx, replaceTimeout)
+	defer cancel()
+	c := r.pipeline.client
+	r.pipeline.ctx = ctx
+	var request *Future
+	var failure error
+	for isHopeless := false; ; rpcclient.Sleep(ctx, replacePause) {
+		if r.receipt == nil {
+			request, failure = r.send(request, options)
+			isHopeless = r.receipt == nil && !mayPass(failure, options)
+		}
+		if r.receipt != nil {
+			verdict, err := c.WaitVerdict(ctx, r.receipt)
+			if isHopeless, failure = verdict.Status != Honored, err; verdict.Status == Broken {
+				failure = errors.New("the promise of the new transactions has broken")
+			}
+		}
+		failure = cmp.Or(failure, r.watch.refresh(ctx, c))
+		if isHopeless || r.winner() != NoWinnerYet || r.isBlocked(ctx) || ctx.Err() != nil {
+			return r.outcome(cmp.Or(failure, ctx.Err()))
+		}
+	}
+}
+
+// mayPass reports whether it is worth waiting after a request's error: for the cause to end, or for a transaction that has
+// been promised one of the nonces to land or miss.
+func mayPass(err error, o Options) bool {
+	reason, _ := errors.AsType[Reason](err)
+	hasOwnEnd := o.hasFixedEnd() || o.MaxBlocksAhead > 0 || o.ExpiresIn > 0
+	return isTransient(err) || isOver(err) && !hasOwnEnd ||
+		slices.Contains([]Reason{ErrNonceTooLow, ErrSenderRecovering, ErrChainLagging, ErrAlreadyIncluded}, reason)
+}
+
+// send asks for a promise for the calls whose nonces are free. It repeats the earlier request if that can still serve.
+func (r *replacer) send(earlier *Future, options Options) (*Future, error) {
+	p, f := r.pipeline, &Future{request: Request{Options: options}, called: r.called, sender: r.pipeline.address}
+	for i, use := range r.nonces {
+		if r.winnerOf(use) != NoWinnerYet && r.mayBePartial {
+			continue
+		}
+		d, err := p.client.draft(p.ctx, r.calls[i])
+		if err != nil {
+			return earlier, err
+		}
+		d.nonce = use.nonce
+		for j, tx := range r.watch.txs[:r.originals] {
+			if r.watch.uses[j] == use {
+				d.rivals = append(d.rivals, tx)
+			}
+		}
+		f.calls, f.drafts = append(f.calls, d.Call), append(f.drafts, d)
+	}
+	if earlier != nil && len(earlier.calls) == len(f.calls) && !isOver(earlier.err) {
+		f = earlier
+	} else {
+		f.request.OnSigned = func(signed Request) error {
+			if options.OnSigned != nil {
+				if err := options.OnSigned(signed); err != nil {
+					return err
+				}
+			}
+			return r.watch.add(p.client.Network(), signed.Txs)
+		}
+		if err := p.signAnew(f); err != nil {
+			return nil, err
+		}
+	}
+	p.promiseWithRepricing([]*Future{f})
+	r.receipt = f.receipt
+	if known, _ := errors.AsType[*Error](f.err); known != nil {
+		r.receipt = known.Receipt
+	}
+	r.mayLand = r.mayLand || r.receipt != nil || errors.Is(f.err, ErrOutcomeUnknown)
+	return f, f.err
+}
+
+// winnerOf returns the winner of one nonce.
+func (r *replacer) winnerOf(use nonceUse) Winner {
+	for i, fate := range r.watch.fates {
+		switch {
+		case r.watch.uses[i] != use, fate == LegReplaced:
+		case fate == LegOpen:
+			return NoWinnerYet
+		case fate == LegPruned:
+			return WinnerPruned
+		case i < r.originals:
+			return OriginalWon
+		default:
+			return ReplacementWon
+		}
+	}
+	return OtherWon
+}
+
+func (r *replacer) winner() Winner {
+	winner := r.winnerOf(r.nonces[0])
+	for _, use := range r.nonces {
+		if other := r.winnerOf(use); other == NoWinnerYet {
+			return NoWinnerYet
+		} else if other != winner {
+			winner = MixedWinners
+		}
+	}
+	return winner
+}
+
+// isBlocked reports whether a spent nonce keeps the calls from being sent, and no promise can still decide the others.
+func (r *replacer) isBlocked(ctx context.Context) bool {
+	isFree := func(use nonceUse) bool { return r.winnerOf(use) == NoWinnerYet }
+	if r.mayBePartial || r.mayLand || !slices.ContainsFunc(r.nonces, func(use nonceUse) bool { return !isFree(use) }) {
+		return false
+	}
+	return !slices.ContainsFunc(r.nonces, func(use nonceUse) bool {
+		if !isFree(use) {
+			return false
+		}
+		next, err := r.pipeline.client.Nonce(ctx, use.chain, use.sender)
+		return err != nil || next > use.nonce
+	})
+}
+
+// outcome returns the result of the call. failure says why there may be no winner.
+func (r *replacer) outcome(failure error) (*Replacement, error) {
+	result := &Replacement{
+		Winner: r.winner(), Originals: r.watch.fates[:r.originals:r.originals],
+		Txs: r.watch.txs[r.originals:], Fates: r.watch.fates[r.originals:], Receipt: r.receipt,
+	}
+	switch {
+	case result.Winner == ReplacementWon:
+		return result, nil
+	case result.Winner == NoWinnerYet && r.mayLand:
+		return result, fmt.Errorf("%w: either the originals or the new transactions may still land (%v)", ErrOutcomeUnknown, failure)
+	case slices.Contains(result.Originals, LegLanded):
+		return result, fmt.Errorf("%w: of the originals, each is %v; do not repeat those that have landed", ErrAlreadyIncluded, result.Originals)
+	case result.Winner == NoWinnerYet:
+		return result, fmt.Errorf("%w; the originals may still land", failure)
+	case slices.Contains(result.Originals, LegPruned):
+		return result, fmt.Errorf("%w: %w", ErrOutcomeUnknown, errMayBePruned)
+	case slices.Contains(result.Fates, LegLanded):
+		return result, fmt.Errorf("%w: of the new transactions, each is %v; do not repeat those that have landed", ErrAlreadyIncluded, result.Fates)
+	}
+	return result, fmt.Errorf("%w: other transactions of the key have used the nonces", ErrNonceTooLow)
+}
+
+// outbid raises a tip and a fee cap above those of a draft's rivals, unless its call may not pay that.
+func (d *draft) outbid(tip, feeCap *big.Int) (*big.Int, *big.Int) {
+	higherTip, higherCap := tip, feeCap
+	for _, rival := range d.rivals {
+		higherTip, higherCap = above(higherTip, rival.GasTipCap()), above(higherCap, rival.GasFeeCap())
+	}
+	paid := d.chain.pricePaid(types.NewTx(&types.DynamicFeeTx{GasTipCap: higherTip, GasFeeCap: higherCap}))
+	if d.Tip != nil || paid.Cmp(new(big.Int).SetUint64(d.maxGasPrice())) > 0 {
+		return tip, feeCap
+	}
+	return higherTip, higherCap
+}
+
+// above returns a, or the least number above b if that is more.
+func above(a, b *big.Int) *big.Int {
+	if a.Cmp(b) > 0 {
+		return a
+	}
+	return new(big.Int).Add(b, common.Big1)
+}

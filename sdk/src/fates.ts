@@ -1,0 +1,85 @@
+// This file finds out which transaction a final block has for a nonce.
+import { type Address, type Hash, type Hex, keccak256, parseTransaction, recoverTransactionAddress } from 'viem'
+import type { TransactionSerialized } from 'viem'
+import type { EndpointPool } from './endpoint-pool.js'
+import { KeelhaulError } from './errors.js'
+import { chainById, type Network } from './network.js'
+import { parseQuantity } from './receipt.js'
+
+/** How far this machine's clock may be ahead of the sequencers'. It is twice what a receipt's check allows. */
+const clockMarginMs = 60_000
+
+/**
+ * A transaction has `landed` in a final block, is `replaced` there by another with its nonce, or is still `open`. `pruned`
+ * says that the nonce is used, and that the chain no longer knows by which transaction.
+ */
+export type Fate = 'landed' | 'replaced' | 'open' | 'pruned'
+
+/** What at most one transaction can have in a block. `id` is equal for equal uses. */
+export type NonceUse = { chain: string; sender: Address; nonce: number; id: string }
+
+export async function nonceOf(network: Network, tx: Hex): Promise<NonceUse> {
+  const { chainId = 0, nonce = 0 } = parseTransaction(tx)
+  const chain = chainById(network, BigInt(chainId))?.name
+  if (chain === undefined) throw new KeelhaulError('unknown_chain', `unknown_chain: a transaction is for chain ${chainId}`)
+  const sender = await recoverTransactionAddress({ serializedTransaction: tx as TransactionSerialized })
+  return { chain, sender, nonce, id: `${chainId} ${sender} ${nonce}` }
+}
+
+/**
+ * Reports whether a final block has used a nonce. Call it before `blockOf`, so that a transaction that is included
+ * meanwhile is not taken for another.
+ */
+export function isSpent(pool: EndpointPool, { chain, sender, nonce }: NonceUse): Promise<boolean> {
+  const method = { name: 'eth_getTransactionCount', path: `chain/${chain}` }
+  return pool.call(method, (next) => parseQuantity(next) > nonce, sender, 'finalized')
+}
+
+/** Returns the block that has a transaction, or null if the chain knows of none. */
+export function blockOf(pool: EndpointPool, chain: string, hash: Hash): Promise<bigint | null> {
+  const read = (included: { blockNumber: Hex } | null) => included && parseQuantity(included.blockNumber)
+  return pool.call({ name: 'eth_getTransactionReceipt', path: `chain/${chain}` }, read, hash)
+}
+
+/** Reports whether a chain still has every block since a Unix time. It answers for a pruned transaction as for an unknown one. */
+export function hasHistorySince(pool: EndpointPool, chain: string, sinceMs: number): Promise<boolean> {
+  const reachesBack = (earliest: { number: Hex; timestamp: Hex }) =>
+    parseQuantity(earliest.number) <= 1n || Number(parseQuantity(earliest.timestamp)) * 1000 + clockMarginMs <= sinceMs
+  return pool.call({ name: 'eth_getBlockByNumber', path: `chain/${chain}` }, reachesBack, 'earliest', false)
+}
+
+export type Watched = { tx: Hex; use: NonceUse; fate: Fate }
+
+/** Follows transactions until final blocks have used their nonces. */
+export class FateWatch {
+  readonly all: Watched[] = []
+  /** A Unix time at which each nonce was not spent yet, if one is known. */
+  private readonly freeAtMs = new Map<string, number>()
+
+  constructor(private readonly pool: EndpointPool) {}
+
+  async add(network: Network, txs: readonly Hex[]) {
+    for (const tx of txs) this.all.push({ tx, use: await nonceOf(network, tx), fate: 'open' })
+  }
+
+  /** Looks the open transactions up. A chain that does not answer leaves only its own open, and its error is thrown. */
+  async refresh() {
+    const failures = new Map<string, unknown>()
+    const open = new Map(this.all.filter(({ fate }) => fate === 'open').map(({ use }) => [use.id, use]))
+    for (const use of open.values())
+      if (!failures.has(use.chain)) await this.refreshNonce(use).catch((error) => failures.set(use.chain, error))
+    for (const error of failures.values()) throw error
+  }
+
+  /** Settles all the transactions with one nonce, or none. */
+  private async refreshNonce(use: NonceUse) {
+    const askedMs = Date.now()
+    if (!(await isSpent(this.pool, use))) return void this.freeAtMs.set(use.id, askedMs)
+    const rivals = this.all.filter((watched) => watched.use.id === use.id)
+    let winner: Hash | undefined
+    for (const hash of rivals.map(({ tx }) => keccak256(tx)))
+      if (!winner && (await blockOf(this.pool, use.chain, hash)) !== null) winner = hash
+    const isKnown = winner !== undefined || (await hasHistorySince(this.pool, use.chain, this.freeAtMs.get(use.id) ?? 0))
+    for (const rival of rivals) rival.fate = keccak256(rival.tx) === winner ? 'landed' : isKnown ? 'replaced' : 'pruned'
+  }
+}

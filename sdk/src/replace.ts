@@ -1,0 +1,224 @@
+// Nothing can take a signed transaction back, but a chain uses each nonce once. So `cancel` and `replace` sign other
+// transactions with the same nonces, and report which ones a final block has. See journal/cancel-and-replace.md.
+import { type Hex, isAddressEqual, type LocalAccount, parseTransaction } from 'viem'
+import { max } from './amounts.js'
+import { hasFixedEnd } from './blocks.js'
+import { bindingGas, isBound } from './bundle.js'
+import { isRelative } from './clock.js'
+import type { EndpointPool } from './endpoint-pool.js'
+import { asKeelhaulError, isOver, isReason, isTransient, KeelhaulError, type Reason } from './errors.js'
+import { type Fate, FateWatch, type NonceUse, type Watched } from './fates.js'
+import type { Fees } from './fees.js'
+import { minGas } from './gas.js'
+import type { Gateways } from './gateways.js'
+import { chainById } from './network.js'
+import { sleep } from './pacing.js'
+import { cloneCalls, Pipeline } from './pipeline.js'
+import { maxLegs, type Receipt } from './receipt.js'
+import type { SettlementRecord } from './record.js'
+import { type Call, cloneSendOptions, type SendOptions } from './sign.js'
+import { chainIdOf } from './unresolved.js'
+
+/** Outlasts the deadline of a promise that is made at the call. */
+const timeoutMs = 60_000
+/** The time between two looks at the chains, and between two attempts. */
+const pauseMs = 500
+
+/**
+ * Says which transactions have used the nonces, in final blocks: the new ones, the originals, or `other` ones of the
+ * account. It is `mixed` if the nonces have gone different ways, as after a bundle of which one leg has missed, and `pruned`
+ * if the chains no longer know. It is `open` while some nonce is not known to be used, so that any transaction with it may
+ * still land.
+ */
+export type Winner = 'replacement' | 'original' | 'other' | 'mixed' | 'pruned' | 'open'
+
+/** The outcome of `cancel` or `replace`. */
+export type Replacement = {
+  winner: Winner
+  /** The fate of each transaction that was given. */
+  originals: Fate[]
+  /** Every transaction that the call has signed, and the fate of each. */
+  txs: Hex[]
+  fates: Fate[]
+  /** The receipt of the new transactions, if they got one. If their promise broke, it is paid as any other. */
+  receipt: Receipt | null
+}
+
+/** Reports that the new transactions have not won, or not yet. */
+export class NotReplacedError extends KeelhaulError {
+  override name = 'NotReplacedError'
+
+  constructor(
+    reason: Reason,
+    message: string,
+    readonly replacement: Replacement,
+    cause?: unknown,
+  ) {
+    super(reason, `${reason}: ${message}`, { cause })
+  }
+}
+
+/** The parts of a client that a `Replacer` uses. */
+type Services = { pool: EndpointPool; gateways: Gateways; fees: Fees; record: SettlementRecord }
+
+/** Returns a watch that has these transactions. */
+export async function watchOf({ pool, gateways }: Services, txs: readonly Hex[]): Promise<FateWatch> {
+  const copies = [...txs]
+  const watch = new FateWatch(pool)
+  await watch.add(await gateways.network((network) => copies.every((tx) => chainById(network, chainIdOf(tx)))), copies)
+  return watch
+}
+
+/** Does one call of `cancel` or `replace`. */
+export class Replacer {
+  private readonly calledMs = performance.now()
+  private readonly originals: readonly Watched[]
+  /** For each of the account's nonces, the first original that has it. */
+  private readonly targets: Watched[] = []
+  private receipt: Receipt | null = null
+  /** Is set once new transactions have or may have a promise. */
+  private mayLand = false
+  /** The refusal of the latest request, with which that can be sent again. */
+  private refusal: KeelhaulError | undefined
+
+  /** `watch` has the originals. */
+  constructor(
+    private readonly services: Services,
+    private readonly account: LocalAccount,
+    private readonly watch: FateWatch,
+  ) {
+    this.originals = [...watch.all]
+    for (const original of this.originals) {
+      const isNew = this.targets.every(({ use }) => use.id !== original.use.id)
+      if (isNew && isAddressEqual(original.use.sender, account.address)) this.targets.push(original)
+    }
+    if (this.targets.length === 0 || this.targets.length > maxLegs)
+      throw new KeelhaulError('malformed', `malformed: give transactions with 1 to ${maxLegs} nonces of ${account.address}`)
+  }
+
+  cancel(maxGasPrice: bigint | undefined, signal: AbortSignal | undefined): Promise<Replacement> {
+    const calls = this.targets.map(({ use }) => ({ chain: use.chain, to: use.sender, maxGasPrice }))
+    return this.run({ calls, options: { bind: false }, mayBePartial: true }, signal)
+  }
+
+  replace(given: readonly Call[] | undefined, options: SendOptions, signal: AbortSignal | undefined): Promise<Replacement> {
+    const calls = cloneCalls(given ?? this.targets.map(callOf))
+    cloneSendOptions(options, calls)
+    if (calls.length !== this.targets.length || calls.some(({ chain }, i) => chain !== this.targets[i]?.use.chain)) {
+      const advice = 'give one call for each nonce of the originals, in their order and on the same chain'
+      throw new KeelhaulError('malformed', `malformed: ${advice}`)
+    }
+    return this.run({ calls, options, mayBePartial: false }, signal)
+  }
+
+  /** Sends the calls until they have a promise or cannot get one, and waits for the winner. */
+  private async run(plan: Plan, signal: AbortSignal | undefined): Promise<Replacement> {
+    const limit = AbortSignal.timeout(timeoutMs)
+    const ending = signal ? AbortSignal.any([limit, signal]) : limit
+    let failure: unknown
+    for (let isHopeless = false; !limit.aborted && !signal?.aborted; await sleep(pauseMs)) {
+      if (!this.receipt) {
+        failure = await this.send(plan)
+        isHopeless = !this.receipt && !mayPass(failure, plan.options)
+      }
+      if (this.receipt) {
+        const verdict = await this.services.record.waitForVerdict(this.receipt, ending).catch((error) => void (failure = error))
+        if (verdict?.status === 'broken') failure = new Error('the promise of the new transactions has broken')
+        isHopeless = verdict?.status !== 'honored'
+      }
+      await this.watch.refresh().catch((error) => (failure ??= error))
+      if (isHopeless || this.winner() !== 'open' || (await this.isBlocked(plan))) break
+    }
+    return this.outcome(failure ?? new KeelhaulError('unavailable', `unavailable: gave up after: ${ending.reason}`))
+  }
+
+  /** Asks for a promise for the calls whose nonces are free, and returns the error. It repeats a request that can still serve. */
+  private async send(plan: Plan): Promise<unknown> {
+    const { calls, options, mayBePartial } = plan
+    const { gateways, fees } = this.services
+    const legs = this.targets
+      .map(({ use }, i) => ({ use, call: calls[i] as Call }))
+      .filter(({ use }) => !mayBePartial || this.winnerOf(use) === 'open')
+    const onSigned: SendOptions['onSigned'] = async (signed) => {
+      await options.onSigned?.(signed)
+      await this.watch.add(await gateways.network(), signed.txs)
+    }
+    const nonces = legs.map(({ use }) => ({
+      nonce: use.nonce,
+      rivals: this.originals.filter((original) => original.use.id === use.id).map(({ tx }) => tx),
+    }))
+    const repeated = this.refusal?.txs?.length === legs.length && !isOver(this.refusal) ? this.refusal.txs : undefined
+    try {
+      const { calledMs } = this
+      const signAnew = () =>
+        new Pipeline(gateways, fees, this.account).send(legs.map(({ call }) => call), { ...options, onSigned }, { nonces, calledMs })
+      this.receipt = await (repeated ? gateways.promise({ ...this.refusal?.options, txs: repeated, calledMs }, true) : signAnew())
+    } catch (error) {
+      this.refusal = asKeelhaulError(error)
+      this.receipt = this.refusal.receipt ?? null
+      if (repeated && this.refusal.minGasPrice) {
+        this.refusal = undefined
+        return this.send(plan)
+      }
+    }
+    this.mayLand ||= this.receipt !== null || isReason(this.refusal, 'outcome_unknown')
+    return this.receipt ? undefined : this.refusal
+  }
+
+  private winnerOf({ id }: NonceUse): Winner {
+    const decisive = this.watch.all.find(({ use, fate }) => use.id === id && fate !== 'replaced')
+    if (!decisive) return 'other'
+    if (decisive.fate === 'open' || decisive.fate === 'pruned') return decisive.fate
+    return this.originals.includes(decisive) ? 'original' : 'replacement'
+  }
+
+  private winner(): Winner {
+    const winners = new Set(this.targets.map(({ use }) => this.winnerOf(use)))
+    return winners.has('open') ? 'open' : winners.size > 1 ? 'mixed' : ([...winners][0] as Winner)
+  }
+
+  /** Reports whether a spent nonce keeps the calls from being sent, and no promise can still decide the others. */
+  private async isBlocked({ mayBePartial }: Plan): Promise<boolean> {
+    const free = this.targets.filter(({ use }) => this.winnerOf(use) === 'open')
+    if (mayBePartial || this.mayLand || free.length === this.targets.length) return false
+    for (const { use } of free)
+      if ((await this.services.gateways.nonce(use.chain, use.sender).catch(() => Infinity)) > use.nonce) return false
+    return true
+  }
+
+  /** Returns or throws the result of the call. `failure` says why there may be no winner. */
+  private outcome(failure: unknown): Replacement {
+    const signed = this.watch.all.slice(this.originals.length)
+    const [originals, fates] = [this.originals.map(({ fate }) => fate), signed.map(({ fate }) => fate)]
+    const result = { winner: this.winner(), originals, txs: signed.map(({ tx }) => tx), fates, receipt: this.receipt }
+    const error = (reason: Reason, message: string) => new NotReplacedError(reason, message, result, failure)
+    const advice = 'do not repeat those that have landed'
+    if (result.winner === 'replacement') return result
+    if (result.winner === 'open' && this.mayLand)
+      throw error('outcome_unknown', `either the originals or the new transactions may still land (${failure})`)
+    if (originals.includes('landed')) throw error('already_included', `of the originals, each is ${originals}; ${advice}`)
+    if (result.winner === 'open') throw error(asKeelhaulError(failure).reason, `the originals may still land (${failure})`)
+    if (originals.includes('pruned')) throw error('outcome_unknown', 'a nonce is used, and the chain no longer knows by which transaction')
+    if (fates.includes('landed')) throw error('already_included', `of the new transactions, each is ${fates}; ${advice}`)
+    throw error('nonce_too_low', 'other transactions of the account have used the nonces')
+  }
+}
+
+/** `calls` has one for each target. `mayBePartial` is set if some may be sent without the others. */
+type Plan = { calls: readonly Call[]; options: SendOptions; mayBePartial: boolean }
+
+/**
+ * Reports whether it is worth waiting after a request's error: for the cause to end, or for a transaction that has been
+ * promised one of the nonces to land or miss.
+ */
+function mayPass(error: unknown, options: SendOptions): boolean {
+  const isTaken = isReason(error, 'nonce_too_low', 'sender_recovering', 'chain_lagging', 'already_included')
+  return isTaken || isTransient(error) || (isOver(error) && !hasFixedEnd(options) && !isRelative(options))
+}
+
+/** Returns what a transaction does. */
+function callOf({ tx, use }: Watched): Call {
+  const { to, value, data, gas = 0n } = parseTransaction(tx)
+  if (!to) throw new KeelhaulError('malformed', 'malformed: a transaction that creates a contract cannot be signed anew as a call')
+  return { chain: use.chain, to, value, data, gas: isBound(tx) ? max(minGas(data), gas - bindingGas) : gas }
+}
