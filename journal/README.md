@@ -54,6 +54,7 @@ A few terms recur:
 - [waiting-in-the-book.md](waiting-in-the-book.md): One call is one request, which waits in the book if it must.
 - [lower-penalties.md](lower-penalties.md): A request gets the penalty that is on sale, unless it insists on more.
 - [conservation.md](conservation.md): Chains join without ether and leave emptied, and a successor proves its ether or stops.
+- [cashbook.md](cashbook.md): No disk holds a payout without the ledger that made it, so a recovery never guesses.
 - [money.md](money.md): Payouts go through a queue that headers count, fees are split evenly, and a surety stops farming.
 - [limits-at-the-call.md](limits-at-the-call.md): Clients fix a request's blocks and expiry when they are called.
 - [limits-by-any-clock.md](limits-by-any-clock.md): Any clock can refuse an expiry, a first block dates a request, and

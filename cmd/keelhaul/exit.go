@@ -36,7 +36,6 @@ type chainExit struct {
 	// mayAbandon is the most ether that the operator lets end with the chain.
 	mayAbandon          uint256.Int
 	mayAbandonContracts bool
-	isBeforeRelease5    bool
 
 	follower *outsider.Follower // nil if no node of the chain is up
 }
@@ -45,7 +44,10 @@ type chainExit struct {
 type exitStatus struct {
 	Name, Exit                                string
 	Supply, PaidIn, Pending, Deposited, Stray hexutil.U256
-	ReturnedUpTo                              common.Address
+	// Returned is what earlier runs have stated, and Supply leaves out. Uncredited counts the balances on their way to the ledger.
+	Returned     hexutil.U256
+	Uncredited   hexutil.Uint64
+	ReturnedUpTo common.Address
 }
 
 func (e *chainExit) status(ctx context.Context) (*exitStatus, error) {
@@ -62,10 +64,9 @@ func (e *chainExit) status(ctx context.Context) (*exitStatus, error) {
 // check returns an error if more ether would end with the chain than the operator allows. It changes nothing.
 func (e *chainExit) check(ctx context.Context) error {
 	overview := monitor.New(e.Network, 2*time.Second).Poll(ctx)
-	if overview.Release < genesis.Release4 {
-		return fmt.Errorf("the balances on %s would be lost; run keelhaul admin finish-upgrade first", e.name)
+	if overview.Release < genesis.Release5 {
+		return fmt.Errorf("the balances on %s could be lost; run keelhaul admin finish-upgrade first", e.name)
 	}
-	e.isBeforeRelease5 = overview.Release < genesis.Release5
 	isUp := func(n monitor.Node) bool {
 		node, _ := e.Node(n.Name)
 		return n.Role == config.ChainRole && node.ChainName() == e.name && n.State != monitor.Down
@@ -156,26 +157,28 @@ func (e *chainExit) finish(ctx context.Context) error {
 			sum.Add(&sum, &a.Balance)
 		}
 		tx := &record.OperatorTx{Kind: record.ReturnBalances, Chain: &record.ChainTerms{Name: e.name}, Balances: string(balances)}
-		if tx.Amount = e.highestSupply(status); tx.Amount.IsZero() {
+		if tx.Amount.Add((*uint256.Int)(&status.Supply), (*uint256.Int)(&status.Returned)).IsZero() {
 			tx.Amount.SetOne() // Zero is no bound.
 		}
 		if err := e.sendNext(ctx, tx); err != nil {
 			return err
 		}
 	}
+	if err := e.awaitCredits(ctx); err != nil {
+		return err
+	}
 	fmt.Printf("Moved %d balances, %s ether in all, to the ledger. Their owners spend them with keelhaul payout.\n",
 		len(due), inEther(sum.ToBig()))
 	return nil
 }
 
-// highestSupply returns the most that a chain can hold when it is emptied. One that seems down may yet credit its pending
-// payouts, and only from release 5 on does the record refuse to empty it then.
-func (e *chainExit) highestSupply(status *exitStatus) uint256.Int {
-	supply := uint256.Int(status.Supply)
-	if e.isBeforeRelease5 {
-		supply.Add(&supply, (*uint256.Int)(&status.Pending))
+// awaitCredits waits until the ledger has every balance of the emptied chain.
+func (e *chainExit) awaitCredits(ctx context.Context) error {
+	for ; ; rpcclient.Sleep(ctx, chainPollInterval) {
+		if status, err := e.status(ctx); err != nil || status.Uncredited == 0 {
+			return err
+		}
 	}
-	return supply
 }
 
 // awaitRest waits until no balance on the closed chain can change any more, and brings the follower there.

@@ -54,7 +54,7 @@ func (e *chainExit) balances(ctx context.Context, status *exitStatus) ([]ledger.
 func (e *chainExit) balancesWithin(ctx context.Context, status *exitStatus, least, most uint256.Int) ([]ledger.Account, error) {
 	var losses exitLosses
 	if e.follower == nil {
-		losses.add(e.highestSupply(status), "no node of the chain is up to tell whose the %s are, so start one")
+		losses.add(uint256.Int(status.Supply), "no node of the chain is up to tell whose the %s are, so start one")
 		hasHadEther := status.Supply != hexutil.U256{} || status.Deposited != hexutil.U256{}
 		return nil, e.checkLosses(&losses, e.chain(e.name).IsEVM() && hasHadEther)
 	}

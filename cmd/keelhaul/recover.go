@@ -80,7 +80,6 @@ type planFlags struct {
 	remainsFlags
 	Successor       bool             `help:"Accept a successor network, or ask for one although the genesis could stay."`
 	LoseChainBlocks bool             `help:"Accept that final transactions are undone, or may be, because no disk has their blocks."`
-	MisplaceEther   bool             `help:"Accept that the payouts, deposits or balances which the plan lists are lost, paid twice or paid to the wrong place, because no disk proves whose they are."`
 	End             uint64           `placeholder:"BLOCK" help:"If the anchors are lost, vouch that no later settlement block was ever final. If one was, the record forks and the bond can be slashed."`
 	Fund            *etherAmount     `placeholder:"ETHER" help:"The most that a successor pays for claims of old receipts (default: no limit for the keys in use, and the escrow and the bond for all others)."`
 	Stolen          []checkedAddress `placeholder:"ADDRESS" help:"Signing keys that were stolen. --fund then does not limit the other keys that were in use."`
@@ -95,7 +94,7 @@ func (f *planFlags) plan(ctx context.Context, survey *recovery.Survey, inPlace b
 		return nil, errors.New("--stolen needs --fund, the most that the receipts of such keys may cost")
 	}
 	choices := recovery.Choices{
-		Successor: f.Successor, LoseChainBlocks: f.LoseChainBlocks, MisplaceEther: f.MisplaceEther,
+		Successor: f.Successor, LoseChainBlocks: f.LoseChainBlocks,
 		End: f.End, ClaimFor: f.ClaimFor, InPlace: inPlace, Now: time.Now(), Random: rand.Reader,
 	}
 	if f.Fund != nil {

@@ -35,11 +35,11 @@ type Inheritance struct {
 	Open []promise.Promise
 	// OpenIssuer is the predecessor that made them, counted from 1. It is the last, unless that one made no block.
 	OpenIssuer uint
-	// Verdicts has the verdicts of the broken and the tracked promises whose receipts could still be claimed.
+	// Verdicts has the verdicts of the paid and the tracked promises whose receipts could still be claimed.
 	Verdicts []Verdict
 	// Estates follows the order of genesis.Succession.Predecessors.
 	Estates []Estate
-	// Transit agrees with the inherited chains. It is nil before release 3.
+	// Transit agrees with the inherited chains. It is nil only if a release before 6 has made the file.
 	Transit *transit.Transit `rlp:"optional,nil"`
 	// Unannounced has the deposits that OperatorTxs lacks, and that have taken effect all the same. No rule reads it.
 	Unannounced []transit.Unannounced `rlp:"optional"`
@@ -57,7 +57,7 @@ type PresumedPayment struct {
 
 // An Estate is the evidence by which one predecessor's receipts are judged.
 type Estate struct {
-	// Height is the predecessor's last surviving block. A receipt whose claim window had closed by then stays expired.
+	// Height is the predecessor's last block whose payments are known. A receipt whose claim window had closed by then stays expired.
 	Height uint64
 	// Fund is the most that claims of these receipts may cost, apart from those that a Trusted key has signed.
 	Fund uint256.Int
@@ -66,7 +66,7 @@ type Estate struct {
 	Statements                    []HashRun
 	Honored                       []HonoredSpan
 	FirstSequence, OldestSequence promise.Sequence
-	// DoubtfulUntil is 0 unless a block of the look-back has not survived. A recorded promise with a deadline up to this
+	// DoubtfulUntil is 0 unless a recovery before release 6 lacked a block of the look-back. A recorded promise with a deadline up to this
 	// one may then have been paid in that block, and OldestSequence lies beyond every recorded promise.
 	DoubtfulUntil uint64
 	// Chains follows the order of the genesis. It is empty if no receipt can be claimed any more.
@@ -76,7 +76,7 @@ type Estate struct {
 	// Unstated has the sequence numbers without a statement, as far as Verdicts has all that were paid of them.
 	Unstated []Span `rlp:"optional"`
 	// IntactAt is a settlement block after which all undone blocks of the chains became final. Unexplained has what accounts
-	// were awarded since then by blocks that have not survived, in order.
+	// were awarded since then by blocks that have not survived, in order. Only a recovery by release 5 has set it.
 	IntactAt    uint64           `rlp:"optional"`
 	Unexplained []ledger.Account `rlp:"optional"`
 	// Skipped has the promises that an override had lost, and that could still be claimed at the end.
@@ -102,13 +102,16 @@ type ChainEvidence struct {
 	// Known lists the ranges of blocks whose content survived, and Blocks has those that are not empty. Both are in order.
 	Known  []BlockRange
 	Blocks []HashRun
-	// LastUndone, unless it is 0, ends the blocks after Head that were final in the surviving record.
+	// LastUndone, unless it is 0, ends the blocks after Head that were final in the surviving record. Only a recovery by
+	// release 5 has set it.
 	LastUndone promise.BlockNumber `rlp:"optional"`
 	// LastCarried, unless it is 0, ends the blocks after Head for which an EVM chain had legs. Only its engine can seal those,
 	// so the successor does, and its record says what they keep.
 	LastCarried promise.BlockNumber `rlp:"optional"`
 	// Waits says, in the order of the blocks, how long the surviving record went without them. It is empty before release 5.
 	Waits []Wait `rlp:"optional"`
+	// FirstUnproven is the first block that is not known to be the one that was final. It is 0 before release 6.
+	FirstUnproven promise.BlockNumber `rlp:"optional"`
 }
 
 // A Wait says that neither a chain's Block nor a later one was final in the settlement block Until.

@@ -9,9 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
-
 	"github.com/keelhaul/keelhaul/internal/chain/salvage"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -148,33 +145,26 @@ func (p *Plan) adoptGaps() error {
 }
 
 // carryOpenLegs hands the legs that the salvage could not seal on to the successor's chains.
-func (p *Plan) carryOpenLegs() error {
+func (p *Plan) carryOpenLegs() (err error) {
 	p.carried = map[int]salvage.OpenLegs{}
-	var awaited []common.Hash
-	for _, tx := range p.record.state.OperatorTxs {
-		awaited = append(awaited, crypto.Keccak256Hash(tx.Funding))
-	}
 	for i, c := range p.rules().Running {
-		open, err := p.chains[i].OpenLegs(awaited)
-		if err != nil {
+		if p.carried[i], err = p.chains[i].OpenLegs(); err != nil {
 			return fmt.Errorf("%s: %w", c.Name, err)
-		}
-		if p.nextRelease() < genesis.Release5 { // Its rules would call them missed.
-			open = salvage.OpenLegs{IsCut: open.IsCut || open.Last > 0}
-		}
-		if p.carried[i] = open; open.IsCut {
-			p.loss("legs that %s had received and not sealed: their promises break, and a bundle's other legs may land", c.Name)
 		}
 	}
 	return nil
 }
 
-// addMissingNodes gives a node to each chain of a successor that has none, as after an interrupted add-chain. No
+// addMissingNodes gives a node to each chain of a successor that has none, as after an interrupted add-chain or a lost removal. No
 // configuration loads without a node for each chain of its genesis.
 func (p *Plan) addMissingNodes() error {
 	for _, c := range p.next.Genesis.Running {
 		if _, hasNode := p.next.Node(c.Name); hasNode {
 			continue
+		}
+		if slices.Contains(p.next.Revoked, c.Name) {
+			p.next.Revoked = slices.DeleteFunc(slices.Clone(p.next.Revoked), func(name string) bool { return name == c.Name })
+			p.term("brings %s back, since no cashbook has its removal; run keelhaul admin remove-chain again", c.Name)
 		}
 		node, err := p.record.Network.PlaceChain(&p.next.Topology, c.Name, p.files)
 		if err != nil {
@@ -185,18 +175,12 @@ func (p *Plan) addMissingNodes() error {
 	return nil
 }
 
-// refound returns a successor's genesis, without what is its own. A chain whose node is revoked has left, even if the
-// block that says so is lost.
+// refound returns a successor's genesis, without what is its own.
 func (p *Plan) refound() *genesis.Genesis {
 	g := p.rules().Refounded()
 	for i, c := range p.rules().Running {
 		if c.IsLeaving() && p.record.state.ConservesEther() { // It stays, closed, until its balances have moved.
 			g.Chains[i].ClosedAt, g.Chains[i].RemovedAt = 1, 0
-		}
-	}
-	for _, c := range g.Running {
-		if p.record.Network.IsRemoved(c.Name) {
-			c.ClosedAt, c.RemovedAt = p.record.state.Height+1, p.record.state.Height+1
 		}
 	}
 	return g

@@ -81,14 +81,13 @@ func TestTheReceiptsOfADeletedKeyBindInASuccessor(t *testing.T) {
 	}
 }
 
-func TestASuccessorBeginsUnderTheReleaseThatOnlyLostBlocksHadStarted(t *testing.T) {
-	for recorded, noted := range map[genesis.Release]genesis.Release{genesis.Release3: genesis.Release5, genesis.Release4: 0} {
+func TestASuccessorOfAnyReleaseBeginsUnderTheLatest(t *testing.T) {
+	for recorded := genesis.Release1; recorded <= genesis.LatestRelease; recorded++ {
 		g := rulestest.SmallGenesis()
 		g.Release = recorded
 		w := worldOf(t, rulestest.NewGame(t, g, t.TempDir()), members)
-		w.putNotes(config.Notes{Release: noted})
 		w.putRecord(height, "oracle")
-		if release := w.plan(consent).founding.End.Release(); release != genesis.Release5 {
+		if release := w.plan(consent).founding.End.Release(); release != genesis.LatestRelease {
 			t.Errorf("release %d is followed by release %d", recorded, release)
 		}
 	}

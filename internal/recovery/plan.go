@@ -15,6 +15,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/chain/salvage"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/anchor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
@@ -29,8 +30,6 @@ type Choices struct {
 	Successor bool
 	// LoseChainBlocks allows a plan that may undo final transactions to be applied.
 	LoseChainBlocks bool
-	// MisplaceEther allows one in which ether may be lost, be paid twice, or go to the wrong place.
-	MisplaceEther bool
 	// End, unless it is 0, is the operator's word that no later block was published. It stands in for lost anchors.
 	End uint64
 	// Fund is the most that a successor pays for claims of this network's receipts, and Stolen has the keys that call for
@@ -69,11 +68,13 @@ type Plan struct {
 	chains  []*salvage.Remains
 	// carried has, by chain, the legs that a successor seals.
 	carried map[int]salvage.OpenLegs
+	// booked has each chain's last final block as of the cashbook, if that is later than the record. uncovered says which chains
+	// have payouts that it lacks.
+	booked    []protocol.Header
+	uncovered map[int]bool
 	// mayEndEarly is true unless the record provably has the last final block, and undoesFinality if a final transaction
 	// may not come back.
 	mayEndEarly, undoesFinality bool
-	ownerless                   []int    // the removed chains whose balances no disk has
-	misplacesEther              bool     // whether too little has survived to put all ether where it belongs
 	terms                       []string // what a successor does for the users of this network
 
 	next     *config.Network
@@ -93,7 +94,13 @@ func (s *Survey) Plan(ctx context.Context, choices Choices) (p *Plan, err error)
 	if err := s.checkMembers(); err != nil {
 		return nil, err
 	}
+	if s.cashbook != nil {
+		s.published = max(s.published, s.cashbook.Height)
+	}
 	if p.record, err = s.merge(ctx); err != nil {
+		return nil, err
+	}
+	if err := p.adoptCashbook(); err != nil {
 		return nil, err
 	}
 	if err := p.findChains(); err != nil {
@@ -274,12 +281,12 @@ func (p *Plan) salvageChainsBy(ctx context.Context, first uint64, onlyFinal bool
 	if err != nil {
 		return err
 	}
-	p.chains = nil
+	p.chains, p.uncovered = nil, map[int]bool{}
 	for i, c := range p.record.state.SettlementStatus().Chains {
-		salvage := salvage.Salvage{Genesis: g, Chain: i, Disks: p.record.chains[g.Chains[i].Name]}
-		salvage.NoteFinal(headers[i])
+		salvage := salvage.Salvage{Genesis: g, Chain: i, Disks: p.record.chains[g.Chains[i].Name], Covers: p.covers(i)}
+		salvage.NoteFinal(append(headers[i], p.lastFinal(i)))
 		if g.Chains[i].HasLeft() {
-			p.chains = append(p.chains, salvage.Ended(p.record.state.Chains[i].Final.Header))
+			p.chains = append(p.chains, salvage.Ended(p.lastFinal(i)))
 			continue
 		}
 		if onlyFinal {
@@ -374,9 +381,6 @@ func (p *Plan) missingConsent() (flags []string) {
 	}
 	if p.undoesFinality && !p.choices.LoseChainBlocks {
 		flags = append(flags, "--lose-chain-blocks")
-	}
-	if p.misplacesEther && !p.choices.MisplaceEther {
-		flags = append(flags, "--misplace-ether")
 	}
 	return flags
 }

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"bufio"
-	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
@@ -172,8 +170,8 @@ func TestAPromiseThatWasPaidInALostBlockIsNotPaidAgain(t *testing.T) {
 	w.must(w.recover(consent))
 	successor, paid := claimAll(w)
 	lost := w.Blocks[17].Statement(w.Blocks[17].First + 1)
-	if _, err := successor.Verdict(lost.Sequence, lost.Hash(), successor.Store); paid != height || !errors.Is(err, refusal.Pruned) {
-		t.Errorf("%d wei were paid, and the lost verdict gives %v", paid, err)
+	if successor.WantVerdict(lost, 18, 1); paid != height {
+		t.Errorf("%d wei were paid", paid)
 	}
 }
 

@@ -43,7 +43,7 @@ func (p *Plan) setFund(inheritance *record.Inheritance, signers []genesis.OldSig
 		estate.Fund = *p.choices.Fund
 	}
 	limitsAll := p.choices.Fund != nil && len(p.choices.Stolen) == 0
-	if !limitsAll && p.nextRelease() >= genesis.Release5 {
+	if !limitsAll {
 		estate.Trusted = slices.DeleteFunc(inUse, func(key common.Address) bool { return slices.Contains(suspects, key) })
 	}
 	if fund := genesis.InEther(estate.Fund); len(estate.Trusted) == 0 {

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -27,11 +25,14 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 	if err := p.salvageChains(ctx, false); err != nil {
 		return err
 	}
-	if err := errors.Join(p.adoptGaps(), p.carryOpenLegs()); err != nil {
+	if err := errors.Join(p.checkCovered(), p.adoptGaps(), p.carryOpenLegs()); err != nil {
 		return err
 	}
 	state := p.record.state
-	remains := &rules.Remains{Read: p.record.read, First: p.record.first(), Intact: p.lastIntact(), NoteMismatch: p.noteMismatch}
+	remains := &rules.Remains{Read: p.record.read, First: p.record.first(), IntactAt: p.lastIntact().Height, NoteEther: p.noteEther}
+	if run := p.record.cashbook; run != nil {
+		remains.Height, remains.Recorded = run.Height, run.Recorded
+	}
 	for chain := range p.chains {
 		history, err := p.historyOf(chain)
 		if err != nil {
@@ -39,8 +40,10 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 		}
 		remains.Chains = append(remains.Chains, history)
 	}
-	remains.Ownerless = p.ownerless
 	inheritance, err := state.Bequeath(remains)
+	if err == nil {
+		err = p.checkHonored(inheritance)
+	}
 	if err != nil {
 		return err
 	}
@@ -57,7 +60,6 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 	if err := p.addMissingNodes(); err != nil {
 		return err
 	}
-	p.noteAdvances(state.Transit, inheritance)
 	for _, d := range inheritance.Unannounced {
 		p.term("keeps the deposit of %s wei that %s has made on %s", d.Amount.Dec(), d.From, p.rules().Chains[d.Chain].Name)
 	}
@@ -76,7 +78,11 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 }
 
 func (p *Plan) noteLostRecord() {
-	const contents = "with their payments, deposits and changes of signers and chains; their receipts need a claim"
+	contents := "with their payments, deposits and changes of signers and chains; their receipts need a claim"
+	if run := p.record.cashbook; run != nil && run.Height > p.record.state.Height {
+		contents = fmt.Sprintf("whose receipts need a claim unless they were paid; the cashbook has all payments, deposits and "+
+			"changes of signers and chains up to block %d", run.Height)
+	}
 	switch next, highest := p.record.state.Height+1, max(p.record.highestSeen(), p.choices.End); {
 	case highest >= next && p.isEndProven():
 		p.loss("the settlement blocks %d to %d, %s", next, highest, contents)
@@ -100,59 +106,50 @@ func (p *Plan) noteLostRecord() {
 
 // historyOf describes what a successor continues of a chain, and notes what is lost of it.
 func (p *Plan) historyOf(chain int) (rules.ChainRemains, error) {
-	name, final := p.next.Genesis.Chains[chain].Name, p.finalOf(chain)
+	name, final := p.next.Genesis.Chains[chain].Name, p.lastFinal(chain).Number
 	history := rules.ChainRemains{Head: p.chains[chain].Head().Number, LastCarried: p.carried[chain].Last}
-	history.Shared = min(final, p.chains[chain].LastProven())
-	if p.rules().Chains[chain].HasLeft() {
-		return history, nil
+	history.Proven = p.chains[chain].LastProven()
+	history.Shared = min(p.finalOf(chain), history.Proven)
+	after := history.Shared
+	if g := p.rules(); p.record.holes() > 0 {
+		after -= min(after, promise.BlockNumber(int64(rules.LookbackBlocks(g))*g.SettlementBlockMs/g.Slot(chain)))
 	}
-	err := p.chains[chain].BlocksAfter(history.Shared, func(number promise.BlockNumber, hashes []common.Hash) {
-		history.Later = append(history.Later, record.NewHashRun(uint64(number), hashes))
-	})
-	slices.Reverse(history.Later)
-	if err == nil {
-		history.Survivor, err = p.survivorOf(chain)
+	blocks, err := p.blocksAfter(chain, after)
+	for _, block := range blocks {
+		if block.Number <= uint64(history.Shared) {
+			history.Earlier = append(history.Earlier, block)
+		} else {
+			history.Later = append(history.Later, block)
+		}
 	}
+	if err != nil || p.rules().Chains[chain].HasLeft() {
+		return history, err
+	}
+	history.Survivor, err = p.survivorOf(chain)
 	switch {
 	case history.Head < final:
 		p.undoesFinality = true
 		p.loss("the FINAL blocks %d to %d of %s, whose transactions are undone", history.Head+1, final, name)
 		if history.Head < protocol.StartHeader(p.rules(), chain).Number {
-			p.loss("blocks of %s that this network inherited: their receipts are paid only if they can still be claimed", name)
+			p.loss("blocks of %s that this network inherited: their receipts are paid on a claim, if it still took those", name)
 		}
 	case len(p.Obstacles) > 0:
 		p.loss("any blocks of %s after %d, which was due at %s", name, history.Head, p.sealTime(chain, history.Head))
 	}
 	// A chain can seal another block of the same number after it has lost legs, and an old disk may hold either one.
-	if proven := p.chains[chain].LastProven(); proven < history.Head && (p.mayEndEarly || proven < final) {
+	if proven := history.Proven; proven < history.Head && (p.mayEndEarly || proven < final) {
 		p.loss("the proof that the blocks %d to %d of %s are the FINAL ones: if others of those numbers were final, their "+
 			"transactions are undone", proven+1, history.Head, name)
 	}
 	if gaps := int(history.Head-history.Shared) - len(history.Later); gaps > 0 {
-		receipts := "count as broken"
-		if p.nextRelease() < genesis.Release5 {
-			receipts = "get no verdict before release 5"
-		}
-		p.loss("the lists of transactions of %d blocks of %s: their balances stay, but their receipts %s", gaps, name, receipts)
+		p.loss("the lists of transactions of %d blocks of %s: their balances stay, but their receipts count as broken", gaps, name)
 	}
-	if !p.record.Network.IsRemoved(name) { // See refound.
-		p.term("continues %s from block %d, with its balances", name, history.Head)
-	}
+	p.term("continues %s from block %d, with its balances", name, history.Head)
 	return history, err
 }
 
 func (p *Plan) sealTime(chain int, block promise.BlockNumber) string {
 	return time.UnixMilli(p.next.Genesis.SealMs(chain, block)).UTC().Format(time.RFC3339)
-}
-
-// nextRelease returns the release under which a successor begins. Release 5 asks nothing of a network of release 4 but that
-// all nodes run it, and only its rules pay every old receipt.
-func (p *Plan) nextRelease() genesis.Release {
-	release := max(p.record.state.Release(), p.record.notes.Release)
-	if release == genesis.Release4 {
-		return genesis.Release5
-	}
-	return release
 }
 
 // makeGenesis gives the next network its genesis, and the files that go with it.
@@ -182,12 +179,8 @@ func (p *Plan) makeGenesis(bequest *record.Inheritance, signers []genesis.OldSig
 
 	g := p.refound()
 	g.Succession = succession
-	if next := p.nextRelease(); next > p.record.state.Release() {
-		g.Release = next
-		p.term("begins under release %d, which every node must run", next)
-	}
-	if bequest.Transit != nil { // The chains may have begun to pay under a start of the release that is lost.
-		g.Release = max(g.Release, genesis.Release3)
+	if g.Release = genesis.LatestRelease; g.Release > p.record.state.Release() { // No earlier one could read the inheritance.
+		p.term("begins under release %d, which every node must run", g.Release)
 	}
 	if g.Signers, p.files, err = old.NewSigners(); err != nil {
 		return err

@@ -736,9 +736,9 @@ The command removes the last three from a bug that is no longer open.
 | 1432 | [A blob transaction was refused as `too_large`](1432-blob-refused-as-too-large.md) | fixed |
 | 1501 | [Ether that a contract sent to the deposit vault was lost for good](1501-contract-burns-ether-in-deposit-vault.md) | partly fixed |
 | 1502 | [`remove-chain` ended a chain's contracts with no stop, and its copies were erased](1502-removal-ends-contracts-unannounced.md) | fixed |
-| 1503 | [A successor left valid receipts unpaid](1503-successor-leaves-receipts-unpaid.md) | partly fixed |
+| 1503 | [A successor left valid receipts unpaid](1503-successor-leaves-receipts-unpaid.md) | fixed |
 | 1504 | [A receipt that an override had lost lapsed after five minutes](1504-lost-receipts-lapse-after-five-minutes.md) | fixed |
-| 1505 | [A successor can undo final transactions, and misplace ether](1505-successor-undoes-and-misplaces.md) | partly fixed |
+| 1505 | [A successor can undo final transactions, and misplace ether](1505-successor-undoes-and-misplaces.md) | limit |
 | 1506 | [After a power cut, damage to the last second of a member's Raft log passed for a torn write](1506-damage-passes-for-a-torn-write.md) | fixed |
 | 1507 | [Two processes under one node's name can give a position twice](1507-two-processes-under-one-name.md) | fixed |
 | 1508 | [A surety repaid promises that the operator had lost](1508-surety-pays-for-the-operators-losses.md) | partly fixed |
@@ -759,11 +759,11 @@ The command removes the last three from a bug that is no longer open.
 | 1524 | [A geth that loses its disk closes its chain for long](1524-a-geth-that-loses-its-disk-closes-its.md) | open |
 | 1527 | [An override can keep chains closed for over 45 s](1527-an-override-can-keep-chains-closed-for-over.md) | open |
 | 1529 | [A genesis with an escrow of 1,000 wei, or a `largePenalty` above `maxPenalty`, was accepted](1529-absurd-collateral-in-a-genesis.md) | fixed |
-| 1530 | [A simulated successor once called a promise honored whose leg had not landed](1530-simulated-successor-honored-a-lost-leg.md) | open |
+| 1530 | [A simulated successor once called a promise honored whose leg had not landed](1530-simulated-successor-honored-a-lost-leg.md) | fixed |
 | 1532 | [The simulation's judge reads for so long that the record is pruned meanwhile](1532-judge-outlasts-the-record.md) | fixed |
 | 1535 | [Requests are refused for 25 s after a stall](1535-requests-are-refused-for-25-s-after-a.md) | limit |
 | 1553 | [The operator states a leaving chain's balances, and users cannot leave by themselves](1553-operator-states-a-leaving-chains-balances.md) | open |
-| 1555 | [Ether that a successor counts as an advance exists twice](1555-an-advance-exists-twice.md) | partly fixed |
+| 1555 | [Ether that a successor counts as an advance exists twice](1555-an-advance-exists-twice.md) | fixed |
 | 1557 | [Splits and hidden receipts must be reported within minutes](1557-splits-and-hidden-receipts-lapse.md) | fixed |
 | 1558 | [A binding is ignored until release 3 is in force](1558-a-binding-is-ignored-until-release-3-is.md) | fixed |
 | 1559 | [A promise that was pruned looked like none](1559-pruned-promise-reads-null.md) | fixed |
@@ -791,7 +791,7 @@ The command removes the last three from a bug that is no longer open.
 | 1594 | [A pause of all sequencers until the deadlines breaks decided promises](1594-a-pause-of-all-sequencers-until-the-deadlines.md) | partly fixed |
 | 1595 | [The judge passed a promise for a sealed block if most sequencers died in a stall](1595-the-judge-passed-a-promise-for-a-sealed.md) | fixed |
 | 1596 | [Changes of replicas amid faults excused every wait and miss](1596-changes-of-replicas-excused-everything.md) | fixed |
-| 1597 | [A successor can misplace ether once most members have lost data](1597-a-successor-can-misplace-ether.md) | partly fixed |
+| 1597 | [A successor can misplace ether once most members have lost data](1597-a-successor-can-misplace-ether.md) | fixed |
 | 1598 | [A failed read of the record ended a seed as passed](1598-a-failed-read-passed-a-seed.md) | fixed |
 | 1599 | [A final block that no disk has is gone](1599-what-no-disk-has-is-gone.md) | limit |
 | 1600 | [A sender is refused until finality, although its legs land](1600-a-sender-is-refused-though-its-legs-land.md) | fixed |
@@ -936,7 +936,7 @@ The command removes the last three from a bug that is no longer open.
 | 2002 | [A successor cut a removed chain's balances by an advance, and collected that too](2002-settled-advance-still-cuts-balances.md) | fixed |
 | 2003 | [A second successor took an inherited advance from the escrow](2003-second-successor-burns-escrow.md) | fixed |
 | 2004 | [A successor landed one deposit twice](2004-successor-lands-a-deposit-twice.md) | fixed |
-| 2005 | [A successor's own penalty went back to the escrow](2005-advance-takes-a-new-penalty.md) | partly fixed |
+| 2005 | [A successor's own penalty went back to the escrow](2005-advance-takes-a-new-penalty.md) | fixed |
 | 2006 | [One penalty in a pruned block voided two claims](2006-one-lost-penalty-voids-two-claims.md) | fixed |
 | 2007 | [A stranger's penalty voided the claims of a removed chain's owners](2007-strangers-penalty-voids-claims.md) | fixed |
 | 2030 | [A repeat with its tag takes another process's untagged payout for its own](2030-tagged-repeat-takes-an-untagged-payout.md) | fixed |
@@ -958,7 +958,7 @@ The command removes the last three from a bug that is no longer open.
 | 2082 | [A successor cut a removed chain's balance by an advance that lost balances should pay](2082-set-off-skips-lost-balances.md) | fixed |
 | 2083 | [A withdrawal whose payout was pruned counted twice in a successor](2083-covered-withdrawal-counts-twice.md) | fixed |
 | 2084 | [A second recovery cancelled a withdrawal for an advance whose window had closed](2084-second-recovery-cancels-a-withdrawal.md) | fixed |
-| 2085 | [A prepaid advance takes the penalty of another promise of the predecessor](2085-advance-takes-another-old-penalty.md) | partly fixed |
+| 2085 | [A prepaid advance takes the penalty of another promise of the predecessor](2085-advance-takes-another-old-penalty.md) | fixed |
 | 2100 | [A moved member's old process reports for its successor in an election](2100-old-process-reports-in-an-election.md) | fixed |
 | 2101 | [A leader with a damaged archive does not hand over](2101-damaged-leader-stays.md) | fixed |
 | 2102 | [A pruned block beside a dead standby reads as a silent chain](2102-pruned-beside-a-dead-standby.md) | fixed |
@@ -975,18 +975,18 @@ The command removes the last three from a bug that is no longer open.
 | 2127 | [Small points in which the manual was untrue or silent](2127-small-points-in-which-the-manual-was-untrue.md) | fixed |
 | 2140 | [A successor owed a penalty again that it had prepaid](2140-repeated-penalty-becomes-a-debt.md) | fixed |
 | 2141 | [Eight addresses could keep others' long reports out of the record](2141-eight-addresses-keep-long-reports-out.md) | fixed |
-| 2142 | [A successor returned a removed chain's surety a second time](2142-surety-comes-back-twice.md) | partly fixed |
-| 2143 | [A successor refunded a set-off twice, out of another user's ether](2143-set-off-is-refunded-twice.md) | partly fixed |
+| 2142 | [A successor returned a removed chain's surety a second time](2142-surety-comes-back-twice.md) | fixed |
+| 2143 | [A successor refunded a set-off twice, out of another user's ether](2143-set-off-is-refunded-twice.md) | fixed |
 | 2144 | [A successor paid a penalty twice if its payout had waited for a chain that was down](2144-backdated-payout-pays-a-penalty-twice.md) | fixed |
-| 2145 | [A finished withdrawal whose payout was pruned counted twice in a successor](2145-finished-withdrawal-counts-twice.md) | partly fixed |
-| 2146 | [An advance takes the balance of a chain that was removed after its payout](2146-advance-takes-a-chain-removed-later.md) | open |
-| 2147 | [A successor returned the rest of a balance that its owner had paid out already](2147-late-balance-comes-back-twice.md) | partly fixed |
+| 2145 | [A finished withdrawal whose payout was pruned counted twice in a successor](2145-finished-withdrawal-counts-twice.md) | fixed |
+| 2146 | [An advance takes the balance of a chain that was removed after its payout](2146-advance-takes-a-chain-removed-later.md) | fixed |
+| 2147 | [A successor returned the rest of a balance that its owner had paid out already](2147-late-balance-comes-back-twice.md) | fixed |
 | 2148 | [A successor called a promise honored whose deadline the old record showed as missed](2148-successor-honors-a-missed-deadline.md) | fixed |
 | 2150 | [A successor took a guarantor's returned surety](2150-successor-takes-a-returned-surety.md) | fixed |
 | 2151 | [The refund of a set-off was cut by a payout that had another source](2151-later-payout-cuts-a-refund.md) | fixed |
 | 2152 | [A successor pauses a chain that release 4's tool has resumed](2152-ended-pause-comes-back.md) | fixed |
-| 2153 | [A finished withdrawal counts twice in a successor if the operator has paid it on](2153-withdrawal-paid-on-counts-twice.md) | open |
-| 2154 | [A successor returns a balance that was paid out, if lost balances settled that payout](2154-late-balance-repeats-a-settled-payout.md) | open |
+| 2153 | [A finished withdrawal counts twice in a successor if the operator has paid it on](2153-withdrawal-paid-on-counts-twice.md) | fixed |
+| 2154 | [A successor returns a balance that was paid out, if lost balances settled that payout](2154-late-balance-repeats-a-settled-payout.md) | fixed |
 | 2160 | [A clock that is set back made an old proof count as new](2160-a-clock-that-is-set-back-made-an.md) | fixed |
 | 2161 | [Slow chains got expired requests executed](2161-slow-chains-got-expired-requests-executed.md) | fixed |
 | 2162 | [A fast chain made a stage go back](2162-a-fast-chain-made-a-stage-go-back.md) | fixed |
@@ -1000,6 +1000,8 @@ The command removes the last three from a bug that is no longer open.
 | 2180 | [A resend in doubt exited as a refusal](2180-a-resend-in-doubt-exited-as-a-refusal.md) | fixed |
 | 2181 | [An expired request stayed unknown for ever](2181-an-expired-request-stayed-unknown.md) | fixed |
 | 2182 | [Small errors in the operator's manual and tools](2182-small-errors-in-the-operators-manual-and-tools.md) | fixed |
+| 2201 | [A second successor left an undone promise of the first network unpaid](2201-second-successor-leaves-an-undone-promise-unpaid.md) | fixed |
+| 2202 | [A recovery took open legs that spent what a damaged block had paid](2202-open-legs-behind-damage-overspend.md) | fixed |
 | 2280 | [A quiet subscription was cut behind a proxy](2280-a-quiet-subscription-dies-behind-a-proxy.md) | fixed |
 | 2281 | [An estimate without a block ignored its sender's promised call](2281-the-default-estimate-was-not-pending.md) | fixed |
 | 2320 | [A pause that was ordered while settlement was down had no note](2320-an-unconfirmed-pause-has-no-note.md) | fixed |

@@ -2,12 +2,12 @@ package salvage
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/promise"
@@ -30,39 +30,46 @@ func (r *Remains) HeadersAfter(after promise.BlockNumber) (headers []protocol.He
 	return headers, err
 }
 
-// PaymentsAfter returns the transactions to an address that the surviving blocks after a number hold, in order.
-func (r *Remains) PaymentsAfter(after promise.BlockNumber, to common.Address) (txs []ethtx.Tx, err error) {
+// A Transfer is a transaction that pays the deposit vault, and its block.
+type Transfer struct {
+	ethtx.Tx
+	Block promise.BlockNumber
+}
+
+// TransfersAfter returns those of the surviving blocks after a number, in order.
+func (r *Remains) TransfersAfter(after promise.BlockNumber) (transfers []Transfer, err error) {
 	err = r.walk(after+1, func(_ blockstore.ID, records [][]byte) error {
-		for _, encoded := range slices.Backward(records) {
-			record, err := blockstore.Decode(encoded)
-			if err != nil {
-				return err
-			}
-			if record.Run == nil {
+		ofBlock, _, err := transfersIn(records)
+		transfers = append(ofBlock, transfers...)
+		return err
+	})
+	return transfers, err
+}
+
+// transfersIn returns the transfers in log records, and the last block that those have a part of.
+func transfersIn(records [][]byte) (transfers []Transfer, last promise.BlockNumber, err error) {
+	for _, encoded := range records {
+		record, err := blockstore.Decode(encoded)
+		if err != nil {
+			return nil, 0, err
+		}
+		if last = max(last, record.Start.Block); record.Run == nil {
+			continue
+		}
+		for _, leg := range record.Run.Legs {
+			if !bytes.Contains(leg.Raw, payments.DepositVault[:]) { // This spares the recovery of all other senders.
 				continue
 			}
-			for _, leg := range slices.Backward(record.Run.Legs) {
-				if !bytes.Contains(leg.Raw, to[:]) { // This spares the recovery of all other senders.
-					continue
-				}
-				if tx, err := ethtx.Decode(bytes.Clone(leg.Raw)); err == nil && tx.To == to {
-					txs = append(txs, tx)
-				}
+			if tx, err := ethtx.Decode(bytes.Clone(leg.Raw)); err == nil && tx.To == payments.DepositVault {
+				transfers = append(transfers, Transfer{tx, record.Start.Block})
 			}
 		}
-		return nil
-	})
-	slices.Reverse(txs)
-	return txs, err
+	}
+	return transfers, last, nil
 }
 
 // Account returns an address's nonce and balance after the last block.
 func (r *Remains) Account(address common.Address) (nonce uint64, balance uint256.Int) {
 	account := r.state.Account(address)
 	return account.Nonce, account.Balance
-}
-
-// Balances is Mirror.Balances for the remains.
-func (r *Remains) Balances(yield func(common.Address, uint256.Int) bool) {
-	r.state.Balances(yield)
 }

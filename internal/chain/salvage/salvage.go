@@ -34,6 +34,8 @@ type Salvage struct {
 	// Limit, unless it is nil, is the last block to take. Without it, the legs that no block has sealed are taken too,
 	// except on an EVM chain, whose blocks only an engine can seal. See OpenLegs.
 	Limit *promise.BlockNumber
+	// Covers, unless it is nil, reports whether the ledger has a block's payouts. No other block is taken, nor any after it.
+	Covers func(*protocol.Header) bool
 }
 
 // NoteFinal sets Final and FinalPayments.
@@ -59,7 +61,7 @@ type Remains struct {
 func (s Salvage) Run() (*Remains, error) {
 	empty := &StoppedDisk{Saved: machine.Checkpoint{Final: protocol.GenesisHeader(s.Genesis, s.Chain)}}
 	bases := slices.DeleteFunc(append(slices.Clone(s.Disks), empty), func(d *StoppedDisk) bool {
-		return !s.admits(s.idOf(&d.Saved.Final))
+		return !s.admits(s.idOf(&d.Saved.Final)) || !s.isCovered(&d.Saved.Final)
 	})
 	// Of the checkpoints that lead equally far, the latest leaves the least to execute.
 	slices.SortStableFunc(bases, func(a, b *StoppedDisk) int { return cmp.Compare(b.Saved.Final.Number, a.Saved.Final.Number) })
@@ -121,6 +123,11 @@ func (s *Salvage) admits(id blockstore.ID) bool {
 	return (!isKnown || final == id.Hash) && (s.Limit == nil || id.Number <= *s.Limit)
 }
 
+func (s *Salvage) isCovered(h *protocol.Header) bool {
+	recorded, isFinal := s.FinalPayments[h.Number]
+	return s.Covers == nil || (isFinal && recorded == h.Payments) || s.Covers(h)
+}
+
 // furthest returns the end of the longest run of blocks, on any of the disks, that follows a block.
 func (s *Salvage) furthest(start blockstore.ID) blockstore.ID {
 	for level := []blockstore.ID{start}; ; {
@@ -128,7 +135,7 @@ func (s *Salvage) furthest(start blockstore.ID) blockstore.ID {
 		for _, parent := range level {
 			for _, d := range s.Disks {
 				for _, b := range d.blocks.Children(parent) {
-					if b.Header.Number <= d.limit && s.admits(b.ID()) && !slices.Contains(next, b.ID()) {
+					if b.Header.Number <= d.limit && s.admits(b.ID()) && s.isCovered(&b.Header) && !slices.Contains(next, b.ID()) {
 						next = append(next, b.ID())
 					}
 				}
@@ -187,13 +194,26 @@ func (s *Salvage) receivedAt(head blockstore.ID) (received []*protocol.Legs) {
 	return slices.DeleteFunc(received, func(legs *protocol.Legs) bool { return legs.Block <= head.Number })
 }
 
+// errLegsDoNotFit is the error for open legs that rest on something which damage has taken from the log before them.
+var errLegsDoNotFit = errors.New("the open legs do not fit the accounts")
+
 // replayOpenLegs gives a state the legs that follow its final block, and returns their log records.
 func (s *Salvage) replayOpenLegs(state *machine.State) (records [][]byte, err error) {
 	head := state.FinalID()
 	if records, err = s.openRecords(head); err != nil {
 		return nil, err
 	}
-	return state.ReplayOpenLegs(records, s.receivedAt(head))
+	if records, err = state.ReplayOpenLegs(records, s.receivedAt(head)); err != nil {
+		return nil, fmt.Errorf("%w: %w", errLegsDoNotFit, err)
+	}
+	// A balance has 128 bits, and wraps around below zero.
+	hasOverspent := func(leg blockstore.Leg) bool { return new(state.Account(leg.From).Balance).BitLen() == 128 }
+	for _, encoded := range records {
+		if record, err := blockstore.Decode(encoded); err != nil || (record.Run != nil && slices.ContainsFunc(record.Run.Legs, hasOverspent)) {
+			return nil, errLegsDoNotFit
+		}
+	}
+	return records, nil
 }
 
 // openRecords returns the log records of the unsealed blocks of a disk whose last sealed block is head.

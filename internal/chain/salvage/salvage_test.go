@@ -66,7 +66,7 @@ func TestAnEVMChainsOpenLegsComeFromTheDiskThatHasTheMost(t *testing.T) {
 	}
 	remains, err := salvage.Run()
 	rulestest.Must(t, err)
-	if open, err := remains.OpenLegs(nil); err != nil || !reflect.DeepEqual(open, most) {
+	if open, err := remains.OpenLegs(); err != nil || !reflect.DeepEqual(open, most) {
 		t.Errorf("got %d log records up to block %d, and %v", len(open.records), open.Last, err)
 	}
 }
@@ -99,7 +99,7 @@ func TestARecoveryKeepsALegThatWasAcknowledged(t *testing.T) {
 			}
 
 			dir = t.TempDir()
-			openLegs, err := remains.OpenLegs(nil)
+			openLegs, err := remains.OpenLegs()
 			rulestest.Must(t, errors.Join(err, remains.Write(disk.OS, dir, 1<<20), openLegs.Write(disk.OS, dir, 1<<20)))
 			if outcome == "a new group" {
 				rulestest.Must(t, remains.WriteUnsettled(disk.OS, dir, 1<<20))

@@ -29,6 +29,17 @@ func (l *Ledger) TakeEscrow(amount uint256.Int) uint256.Int { return take(&l.Esc
 // TakeBond is TakeEscrow for the bond.
 func (l *Ledger) TakeBond(amount uint256.Int) uint256.Int { return take(&l.Bond, amount) }
 
+// ChargeOperator takes an amount from the escrow, and then from the bond. The rest, which it returns, becomes a debt to a creditor.
+// The ledger must have no reserves.
+func (l *Ledger) ChargeOperator(creditor common.Address, amount uint256.Int) (rest uint256.Int) {
+	take(&amount, l.TakeEscrow(amount))
+	if take(&amount, l.TakeBond(amount)); !amount.IsZero() {
+		l.Debts = append(l.Debts, Debt{Beneficiary: creditor, Amount: amount})
+		add(&l.Debt, amount)
+	}
+	return amount
+}
+
 // CancelWithdrawals cancels up to an amount of the announced withdrawals, oldest first, and returns how much.
 func (l *Ledger) CancelWithdrawals(amount uint256.Int) uint256.Int {
 	cancelled := take(&l.Announced, amount)

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -102,6 +103,7 @@ func (q *Service) getTransit(ctx context.Context, p jsonrpc.Params) (any, error)
 			if s.ConservesEther() {
 				chains[i]["supply"] = wei(s.Transit.Unreturned(s.Rules(), i))
 				chains[i]["exit"], chains[i]["returnedUpTo"] = c.Exit.Stage.String(), c.Exit.Last
+				chains[i]["returned"], chains[i]["uncredited"] = wei(c.Exit.Returned), quantity(c.Uncredited())
 			}
 			if stray := s.Transit.Refundable(s.Rules(), i); !stray.IsZero() {
 				chains[i]["stray"] = wei(stray)
@@ -115,7 +117,8 @@ func (q *Service) getTransit(ctx context.Context, p jsonrpc.Params) (any, error)
 }
 
 func describeDeposits(s *rules.State, deposits []transit.Deposit, arePaid bool) []object {
-	return mapSlice(deposits, func(d *transit.Deposit) object {
+	announced := slices.DeleteFunc(slices.Clone(deposits), func(d transit.Deposit) bool { return d.IsUnannounced() })
+	return mapSlice(announced, func(d *transit.Deposit) object {
 		tx := hexutil.Bytes(s.OperatorTxs[d.OperatorNonce].Funding)
 		return object{"operatorNonce": quantity(d.OperatorNonce), "tx": tx, "paid": arePaid}
 	})

@@ -24,26 +24,31 @@ type Remains struct {
 	First uint64
 	// Chains follows the order of the genesis.
 	Chains []ChainRemains
-	// Intact, unless it is nil, is an earlier state in which none of the chains' lost blocks had become final yet.
-	Intact *State
+	// IntactAt is a settlement block in which none of the chains' lost blocks had become final yet.
+	IntactAt uint64
+	// Height and Recorded, if they are beyond the state's, say how far the record went without a change to the state's cashbook.
+	Height   uint64
+	Recorded promise.Sequence
 	// Fund becomes the Fund of this network's record.Estate.
 	Fund uint256.Int
-	// Ownerless is that of transit.Predecessor.
-	Ownerless []int
-	// NoteMismatch is called for each chain, with whatever cannot be put right there.
-	NoteMismatch func(chain int, m transit.Mismatch)
+	// NoteEther is called for each chain, with what has become of its ether.
+	NoteEther func(chain int, o transit.Outcome)
 }
 
 // ChainRemains describe the history of one chain that a successor continues.
 type ChainRemains struct {
 	// Shared is the last of the record's final blocks that belongs to that history. Any later ones are lost.
 	Shared promise.BlockNumber
+	// Proven, if it is later, is the last block of that history that anything else shows to be final.
+	Proven promise.BlockNumber
 	// Later has those blocks after Shared that have survived, in order, and Head is the last block.
 	Later []record.HashRun
 	Head  promise.BlockNumber
+	// Earlier may have blocks up to Shared, which stand in for those that a damaged record lacks.
+	Earlier []record.HashRun
 	// LastCarried is that of record.ChainEvidence.
 	LastCarried promise.BlockNumber
-	// Survivor is nil if the chain has left.
+	// Survivor is nil if the chain's balances count no more.
 	Survivor *transit.Survivor
 }
 
@@ -65,8 +70,7 @@ func (s *State) OldSigners(drawn ...common.Address) (signers []genesis.OldSigner
 // state and remains give the same inheritance, so anyone who has them can check it.
 func (s *State) Bequeath(remains *Remains) (*record.Inheritance, error) {
 	b := &bequest{State: s, remains: remains, open: map[promise.Sequence]bool{}, broken: map[common.Hash]record.Verdict{}}
-	b.paid = amounts{}
-	b.estate = record.Estate{Height: s.Height, Fund: remains.Fund, Chains: make([]record.ChainEvidence, len(s.Chains))}
+	b.estate = record.Estate{Height: max(s.Height, remains.Height), Fund: remains.Fund, Chains: make([]record.ChainEvidence, len(s.Chains))}
 	if err := b.addLedger(); err != nil {
 		return nil, err
 	}
@@ -83,8 +87,8 @@ func (s *State) Bequeath(remains *Remains) (*record.Inheritance, error) {
 		}
 	}
 	b.addLosses()
+	b.addPayments()
 	b.result.Estates = append(b.result.Estates, b.estate)
-	slices.SortFunc(b.result.Verdicts, func(x, y record.Verdict) int { return x.PromiseHash.Cmp(y.PromiseHash) })
 	return &b.result, nil
 }
 
@@ -97,11 +101,6 @@ type bequest struct {
 
 	open   map[promise.Sequence]bool      // the untracked promises that have no verdict
 	broken map[common.Hash]record.Verdict // with what was paid at once in the place of their penalties
-	paid   amounts                        // the awards in the blocks after Remains.Intact
-	// penalties sums the penalties among them.
-	penalties uint256.Int
-	// nextHole is the first lost block after the one that is being read, or 0. No earlier block hides a payment.
-	nextHole uint64
 }
 
 func (b *bequest) addLedger() error {
@@ -125,32 +124,29 @@ func (b *bequest) addLedger() error {
 
 // addTransit adds the payouts and deposits, and makes them and the ledger l agree with the surviving chains.
 func (b *bequest) addTransit(l *ledger.Ledger) error {
+	t := b.Transit
+	if t == nil {
+		t = transit.New(0)
+		t.Join(b.genesis)
+	}
+	t = t.Clone()
+	if s := b.genesis.Succession; s != nil {
+		t.ListAsLanded(inheritanceOf(b.genesis).Unannounced)
+		if b.estate.Height >= s.ClaimsUntil { // Nothing can repeat their payments any more.
+			t.WriteOffPrepaid()
+		}
+	}
 	var survivors []*transit.Survivor
 	for _, c := range b.remains.Chains {
 		survivors = append(survivors, c.Survivor)
 	}
-	if b.Transit != nil {
-		b.result.Transit = b.Transit.Clone()
-		if s := b.genesis.Succession; s != nil && b.Height >= s.ClaimsUntil { // Nothing can repeat their payments any more.
-			b.result.Transit.WriteOffPrepaid()
-		}
-	} else if slices.ContainsFunc(survivors, func(s *transit.Survivor) bool { return s != nil && s.Head.Payments != "" }) {
-		b.result.Transit = transit.New(0)
-		b.result.Transit.Join(b.genesis)
-	} else {
-		return nil
+	before := t.Sum(b.genesis, l)
+	succession := transit.Succession{Rules: b.genesis, Transit: t, Ledger: l, PurposeOf: b.purposeOf}
+	for chain, outcome := range succession.Continue(survivors) {
+		b.remains.NoteEther(chain, outcome)
 	}
-	ended := &transit.Predecessor{
-		Rules: b.genesis, IsRelease4: b.Release() >= genesis.Release4, Ledger: l, PurposeOf: b.purposeOf, Survivors: survivors,
-		Ownerless: slices.Clone(b.remains.Ownerless),
-	}
-	before := b.result.Transit.Sum(b.genesis, l)
-	mismatches := b.result.Transit.Reconcile(ended)
-	for chain, m := range mismatches {
-		b.remains.NoteMismatch(chain, m)
-	}
-	b.result.Unannounced = ended.Unannounced
-	return checkReconciled(before, b.result.Transit.Sum(b.genesis, l), mismatches)
+	b.result.Transit, b.result.Unannounced = t, t.Unannounced()
+	return checkConserved(before, t.Sum(b.genesis, l))
 }
 
 // addEarlierEstates passes on what this network inherited itself. If its window for old receipts has closed, they stay
@@ -161,8 +157,7 @@ func (b *bequest) addEarlierEstates() {
 		return
 	}
 	b.estate.FirstSequence = succession.FirstSequence
-	b.result.Unannounced = append(b.result.Unannounced, slices.DeleteFunc(inheritanceOf(b.genesis).Unannounced, b.isUndone)...)
-	if b.Height >= succession.ClaimsUntil {
+	if b.estate.Height >= succession.ClaimsUntil {
 		b.result.Estates = slices.Repeat([]record.Estate{{OldestSequence: succession.FirstSequence}}, len(b.estates))
 		return
 	}
@@ -173,18 +168,8 @@ func (b *bequest) addEarlierEstates() {
 	b.result.Verdicts = slices.Collect(maps.Values(b.oldVerdicts))
 }
 
-// isUndone reports whether a chain has gone back to before a deposit's transfer.
-func (b *bequest) isUndone(d transit.Unannounced) bool {
-	survivor := b.remains.Chains[d.Chain].Survivor
-	if survivor == nil {
-		return false
-	}
-	nonce, _ := survivor.Account(d.From)
-	return nonce <= d.Nonce
-}
-
 // cutEarlierEstates ends each earlier network's chains where the surviving ones end. The inheritance does not say which
-// honored promises had a leg beyond that, so it gives up all such verdicts, and a claim judges each promise anew.
+// honored promises had a leg beyond that, so it gives up all such verdicts, and a claim judges each promise anew, however old.
 func (b *bequest) cutEarlierEstates() {
 	for i := range b.result.Estates {
 		estate := &b.result.Estates[i]
@@ -193,6 +178,7 @@ func (b *bequest) cutEarlierEstates() {
 			c, shared := &estate.Chains[chain], b.remains.Chains[chain].Shared
 			if lastSealed := max(c.Head, min(c.LastCarried, b.Chains[chain].Final.Header.Number)); shared < lastSealed {
 				c.Head, estate.Statements, estate.Honored = min(c.Head, shared), nil, nil
+				c.FirstUnproven, estate.IntactAt = min(cmp.Or(c.FirstUnproven, c.Head+1), c.Head+1), 0
 				b.result.Verdicts = slices.DeleteFunc(b.result.Verdicts, func(v record.Verdict) bool { return v.Missed == 0 })
 			}
 		}
@@ -261,17 +247,12 @@ func (b *bequest) addBlocks() error {
 			return err
 		}
 		if block == nil {
-			b.estate.DoubtfulUntil = max(b.estate.DoubtfulUntil, number+maxDeadlineLead(b.genesis))
-			b.nextHole = number
 			continue
 		}
 		for _, v := range verdicts.Broken {
 			b.broken[v.PromiseHash] = record.Verdict{
 				Sequence: v.Sequence, PromiseHash: v.PromiseHash, JudgedAt: number, Missed: v.Missed, Penalty: v.Paid,
 			}
-		}
-		if b.remains.Intact != nil && number > b.remains.Intact.Height {
-			b.noteAwards(block, verdicts)
 		}
 		for _, v := range verdicts.Forgotten { // A claimed promise may have been paid before its statement came.
 			if v.Missed != 0 {
@@ -296,9 +277,6 @@ func (b *bequest) addBlocks() error {
 				b.addWait(chain, r.Header.Number, number-1)
 			}
 		}
-	}
-	if b.estate.DoubtfulUntil > 0 {
-		b.estate.OldestSequence = b.Recorded + 1
 	}
 	slices.Reverse(b.estate.Statements)
 	slices.SortFunc(b.estate.Honored, func(x, y record.HonoredSpan) int { return cmp.Compare(x.Span.First, y.Span.First) })
@@ -333,10 +311,7 @@ func (b *bequest) addStatements(block *record.Block) []common.Hash {
 			verdict.Penalty = cappedPenalty(p)
 			b.result.Verdicts = append(b.result.Verdicts, verdict)
 		case b.hasLostLeg(p):
-			if p.Deadline > b.estate.DoubtfulUntil || b.lastClaimBlock(p.Deadline) < b.nextHole {
-				b.result.Open = append(b.result.Open, *p)
-			}
-			hashes[i] = common.Hash{}
+			b.result.Open, hashes[i] = append(b.result.Open, *p), common.Hash{}
 		}
 	}
 	return hashes
@@ -352,8 +327,9 @@ func (b *bequest) addRollups(chain int, runs []record.HashRun) {
 	}
 	b.addWait(chain, b.Chains[chain].Final.Header.Number+1, b.Height)
 	slices.SortFunc(b.estate.Chains[chain].Waits, func(x, y record.Wait) int { return cmp.Compare(x.Block, y.Block) })
-	slices.SortFunc(runs, func(x, y record.HashRun) int { return cmp.Compare(x.Number, y.Number) })
-	for _, run := range runs {
+	runs = append(runs, b.remains.Chains[chain].Earlier...)
+	slices.SortStableFunc(runs, func(x, y record.HashRun) int { return cmp.Compare(x.Number, y.Number) })
+	for _, run := range slices.CompactFunc(runs, func(x, y record.HashRun) bool { return x.Number == y.Number }) {
 		if run.Number <= uint64(b.remains.Chains[chain].Shared) {
 			b.estate.Chains[chain].Add(run)
 		}
@@ -361,7 +337,6 @@ func (b *bequest) addRollups(chain int, runs []record.HashRun) {
 }
 
 func (b *bequest) addWait(chain int, block promise.BlockNumber, until uint64) {
-	if c := &b.estate.Chains[chain]; b.Release() >= genesis.Release4 { // The successor then begins under release 5.
-		c.Waits = append(c.Waits, record.Wait{Block: block, Until: until})
-	}
+	c := &b.estate.Chains[chain]
+	c.Waits = append(c.Waits, record.Wait{Block: block, Until: until})
 }

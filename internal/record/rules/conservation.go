@@ -3,11 +3,8 @@ package rules
 import (
 	"fmt"
 	"math/big"
-	"slices"
 
 	"github.com/holiman/uint256"
-
-	"github.com/keelhaul/keelhaul/internal/record/transit"
 )
 
 // An etherCount checks that no block makes or destroys ether. No rule reads it, and no checkpoint holds it.
@@ -50,11 +47,11 @@ func (s *State) countEther() {
 	}
 }
 
-// checkReconciled returns an error if Reconcile has changed the sum of all ether, and has named no deficit.
-func checkReconciled(before, after uint256.Int, mismatches []transit.Mismatch) error {
-	if before == after || slices.ContainsFunc(mismatches, func(m transit.Mismatch) bool { return !m.Deficit.IsZero() }) {
+// checkConserved returns an error if a recovery has changed the sum of all ether.
+func checkConserved(before, after uint256.Int) error {
+	if before == after {
 		return nil
 	}
-	return fmt.Errorf("the successor's ether would differ from this network's by %s wei, which no loss explains; "+
-		"keep all disks, and report this bug", signed(*after.Sub(&after, &before)))
+	return fmt.Errorf("the successor's ether would differ from this network's by %s wei; keep all disks, and report this bug",
+		signed(*after.Sub(&after, &before)))
 }

@@ -100,6 +100,9 @@ func (a *blockApplier) completeDeposit(d transit.Deposit) {
 }
 
 func (s *State) purposeOf(d *transit.Deposit) transit.Purpose {
+	if d.IsUnannounced() {
+		return d.Data
+	}
 	return s.OperatorTxs[d.OperatorNonce].Purpose()
 }
 

@@ -285,35 +285,6 @@ func survivorAt(inVault uint64, headers ...protocol.Header) rules.ChainRemains {
 	return rules.ChainRemains{Head: head.Number, Survivor: &transit.Survivor{Head: head, Headers: headers, Account: account}}
 }
 
-// Guarantees: G50.
-func TestASuccessorDoesNotPayAgainWhatOnlyTheChainRemembers(t *testing.T) {
-	old := publicGame(t)
-	old.PayBob(ferrow, 10)
-	recorded := old.PayoutOf(0, ferrow, 4)
-	old.EndBlock(recorded)
-	surviving, err := rules.Restore(old.Config, old.Checkpoint())
-	must(t, err)
-
-	lostPenalty, lostPayout := old.PayBob(ferrow, 100), old.PayoutOf(1, ferrow, 76)
-	forged := old.PayoutOf(2, ferrow, 1)
-	forged.Payout.Amount.SetUint64(30)
-	old.SealPayouts(ferrow, 0, recorded, lostPayout, forged)
-	old.State = surviving
-	g := succeed(t, old, 1000, survivorAt(200, old.Headers[ferrow]))
-	wantBob(t, g, 0, transit.Credited, transit.Credited)
-	g.EndBlock(old.ClaimOf(lostPenalty))
-	wantBob(t, g, 10+100-4-76, transit.Credited, transit.Credited)
-	wantBalances(g, balances{escrow: 1000 - 110 + 200, bond: 2000})
-	if supply := g.Transit.Supply(g.Rules(), ferrow); supply.Uint64() != 500+4+76-200 {
-		t.Errorf("once the advance is settled, the chain's supply is %d", &supply)
-	}
-	wantCheck(g, g.PayoutOf(1, ferrow, 1), false, refusal.NonceTooLow)
-	g.EndBlock(g.PayoutOf(2, ferrow, 1))
-	if due := g.SettlementStatus().Chains[ferrow].Due; due.Credited != 3 || len(due.Payouts) != 1 {
-		t.Fatalf("the chain, which counts 3 payouts, is told %+v", due)
-	}
-}
-
 func TestASuccessorRepeatsThePayoutsAndUndoesTheDepositsOfLostBlocks(t *testing.T) {
 	old := publicGame(t)
 	old.PayBob(ferrow, 100)

@@ -39,17 +39,6 @@ func TestRelease4SkipsAPayoutWithATag(t *testing.T) {
 	wantBob(t, g, 100)
 }
 
-func TestASuccessorKnowsTheTaggedRepeatOfAPayoutThatOnlyItsChainHad(t *testing.T) {
-	old := publicGame(t)
-	old.PayBob(ferrow, 100)
-	old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 30))
-	g := succeed(t, old, 0, survivorAt(0, old.Headers[ferrow]))
-	restart(t, g)
-	repeat := g.PayoutOf(0, ferrow, 30)
-	repeat.Tag = 1
-	wantCheck(g, repeat, true, nil)
-}
-
 // The others order a payout of 1 wei whenever the rules let them, and always before Bob.
 func TestOthersCannotKeepAPartialPayoutOutOfTheQueue(t *testing.T) {
 	for _, others := range []int{16, 300, 5000} {

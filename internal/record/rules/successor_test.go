@@ -22,8 +22,6 @@ func succeed(t *testing.T, g *rulestest.Game, fund uint64, history rules.ChainRe
 	return g.Successor(t, fund, history)
 }
 
-var remainsOf = (*rulestest.Game).Remains
-
 // blockOf returns a chain's block with the given test transactions.
 func blockOf(number uint64, txs ...byte) record.HashRun {
 	var hashes []common.Hash

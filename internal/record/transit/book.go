@@ -30,6 +30,9 @@ type Book struct {
 	Held   uint256.Int
 	// LastUnstaged is Exit.Last without Staged.
 	LastUnstaged common.Address
+	// Shortfall sums the undone deposits from this chain that were spent, and that not even the collateral could make up for.
+	// Each is a debt to the deposit vault, whose balance in the ledger nobody can spend.
+	Shortfall uint256.Int
 }
 
 // A LoggedPayout is all that it takes to credit a payout again, if its block is undone.

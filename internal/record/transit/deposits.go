@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -29,7 +30,15 @@ type Deposit struct {
 	OperatorNonce uint64
 	// Block is the chain's block that has the transfer. It is 0 while that is awaited, and before release 6.
 	Block promise.BlockNumber `rlp:"optional"`
+	// Data is the transfer's, if the deposit IsUnannounced.
+	Data Purpose `rlp:"optional"`
 }
+
+// noOperatorNonce is the OperatorNonce of a deposit that IsUnannounced.
+const noOperatorNonce = math.MaxUint64
+
+// IsUnannounced reports whether a successor has the deposit only from its chain, since its operator transaction is lost.
+func (d *Deposit) IsUnannounced() bool { return d.OperatorNonce == noOperatorNonce }
 
 // CheckDeposit returns the chain and the deposit of a signed transaction, if it would bring that amount to the ledger.
 func (t *Transit) CheckDeposit(g *genesis.Genesis, release genesis.Release, raw []byte, amount *uint256.Int) (chain int, d Deposit, err error) {

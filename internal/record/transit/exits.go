@@ -96,11 +96,6 @@ func (c *Chain) Return(l *ledger.Ledger, balances evm.Credits) {
 	}
 }
 
-func (c *Chain) returnBalance(l *ledger.Ledger, address common.Address, amount uint256.Int) {
-	l.Return(address, amount)
-	c.Exit.Returned.Add(&c.Exit.Returned, &amount)
-}
-
 // Due returns those of a chain's balances that have yet to move, in order, and their sum.
 func (e *Exit) Due(all iter.Seq2[common.Address, uint256.Int]) (due []ledger.Account, sum uint256.Int) {
 	for address, balance := range all {
@@ -111,45 +106,4 @@ func (e *Exit) Due(all iter.Seq2[common.Address, uint256.Int]) (due []ledger.Acc
 	}
 	slices.SortFunc(due, func(a, b ledger.Account) int { return a.Address.Cmp(b.Address) })
 	return due, sum
-}
-
-// payOwners returns as much of each chain's Owed as its supply has. That repeats what lost blocks have returned.
-func (t *Transit) payOwners(g *genesis.Genesis, l *ledger.Ledger) {
-	for i, c := range t.Chains {
-		if len(c.Owed) > 0 {
-			for _, returned := range c.shareOut(l, t.Unreturned(g, i)) {
-				t.Account(returned.Address).repay(l, returned.Balance)
-			}
-		}
-	}
-}
-
-func (c *Chain) sumOwed() (sum uint256.Int) {
-	for i := range c.Owed {
-		sum.Add(&sum, &c.Owed[i].Balance)
-	}
-	return sum
-}
-
-// shareOut returns up to an amount of Owed, in proportion, and lists the shares. What one is rounded down by goes to the
-// later ones.
-func (c *Chain) shareOut(l *ledger.Ledger, amount uint256.Int) (shares []ledger.Account) {
-	if amount.IsZero() {
-		return nil
-	}
-	sum := c.sumOwed()
-	amount = least(amount, sum)
-	var rest []ledger.Account
-	for _, a := range c.Owed {
-		var part uint256.Int
-		part.MulDivOverflow(&a.Balance, &amount, &sum)
-		c.returnBalance(l, a.Address, part)
-		shares = append(shares, ledger.Account{Address: a.Address, Balance: part})
-		amount, sum = excess(amount, part), excess(sum, a.Balance)
-		if a.Balance = excess(a.Balance, part); !a.Balance.IsZero() {
-			rest = append(rest, a)
-		}
-	}
-	c.Owed = rest
-	return shares
 }

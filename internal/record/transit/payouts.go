@@ -1,6 +1,7 @@
 package transit
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -38,7 +39,7 @@ type Account struct {
 	Nonce uint64
 	// PaidOut sums the payouts that were not returned.
 	PaidOut uint256.Int
-	// Advance is what a predecessor has paid out beyond the inherited balance. See Reconcile.
+	// Advance is what a predecessor has paid out beyond the inherited balance. See release5.go, also for the last three fields.
 	Advance uint256.Int
 	// Recent has the latest payouts, by nonce.
 	Recent []*Payout
@@ -48,10 +49,6 @@ type Account struct {
 	Unused []uint64 `rlp:"optional"`
 	// Prepaid is the part of Advance that the escrow has paid for, and that AdvancedOn leaves out. It is 0 before release 5.
 	Prepaid uint256.Int `rlp:"optional"`
-
-	recordedNonce  uint64             // during Reconcile, Nonce as the surviving record had it
-	recordedShares int                // during Reconcile, how many of AdvancedOn are from earlier recoveries
-	survived       map[uint64]*Payout // during Reconcile, the payouts that only the chains remember, by nonce
 }
 
 // HasUsed reports whether a payout with that nonce has taken effect.
@@ -83,7 +80,7 @@ type Payout struct {
 	Block promise.BlockNumber
 	// Tag is that of its action.
 	Tag uint64 `rlp:"optional"`
-	// TagLost says that a successor has rebuilt the payout from its chain's header, which has no tag.
+	// TagLost says that a recovery by release 5 has rebuilt the payout from its chain's header, which has no tag.
 	TagLost bool `rlp:"optional"`
 }
 
@@ -222,8 +219,8 @@ func (t *Transit) PayOut(l *ledger.Ledger, chain int, order *promise.Payout, hei
 	return p
 }
 
-// debit adds a payout to its account, and takes its amount from the ledger. What the balance lacks becomes an advance.
-func (t *Transit) debit(l *ledger.Ledger, p *Payout) (advance uint256.Int) {
+// debit adds a payout to its account, and takes its amount from the ledger.
+func (t *Transit) debit(l *ledger.Ledger, p *Payout) {
 	order := &p.Order
 	a := t.Account(order.Account)
 	if t.accounts[a.Address] == nil {
@@ -231,8 +228,7 @@ func (t *Transit) debit(l *ledger.Ledger, p *Payout) (advance uint256.Int) {
 	}
 	a.Nonce = max(a.Nonce, order.Nonce+1)
 	a.PaidOut.Add(&a.PaidOut, &order.Amount)
-	advance = excess(order.Amount, l.Debit(ledger.PaidOut, a.Address, order.Amount))
-	a.Advance.Add(&a.Advance, &advance)
+	l.Debit(ledger.PaidOut, a.Address, order.Amount)
 	a.displace()
 	a.Recent = append(a.Recent, p)
 	a.sort()
@@ -240,7 +236,10 @@ func (t *Transit) debit(l *ledger.Ledger, p *Payout) (advance uint256.Int) {
 	if len(a.Unused) == 0 {
 		a.Unused = nil // An empty list has another encoding.
 	}
-	return advance
+}
+
+func (a *Account) sort() {
+	slices.SortFunc(a.Recent, func(x, y *Payout) int { return cmp.Compare(x.Order.Nonce, y.Order.Nonce) })
 }
 
 // Credit takes the payouts that a chain's final block lists, and returns those that continue the chain's queue.

@@ -34,7 +34,7 @@ func (t *Transit) guaranteed(g *genesis.Genesis, p Purpose) *Chain {
 }
 
 // Complete puts a deposit where its purpose says. With a purpose that means nothing, it goes to its payer's balance.
-func (t *Transit) Complete(g *genesis.Genesis, l *ledger.Ledger, p Purpose, d *Deposit) (isUnderstood bool) {
+func (t *Transit) Complete(g *genesis.Genesis, l *ledger.Ledger, p Purpose, d *Deposit) {
 	switch c := t.guaranteed(g, p); {
 	case c != nil:
 		c.pledge(l, d)
@@ -44,22 +44,21 @@ func (t *Transit) Complete(g *genesis.Genesis, l *ledger.Ledger, p Purpose, d *D
 		l.DepositEscrow(d.Amount)
 	default:
 		l.Return(d.From, d.Amount)
-		return false
 	}
-	return true
 }
 
-// takeBack reverses Complete in a ledger without reserves, and returns how much of the deposit was spent already.
+// takeBack reverses Complete in a ledger without reserves, and returns how much of the deposit was spent already. What its
+// purpose lacks comes out of its payer's balance, where a surety goes when its chain leaves.
 func (t *Transit) takeBack(g *genesis.Genesis, l *ledger.Ledger, p Purpose, d *Deposit) (spent uint256.Int) {
 	switch c := t.guaranteed(g, p); {
 	case p == ForBond:
-		return excess(d.Amount, l.TakeBond(d.Amount))
+		spent = excess(d.Amount, l.TakeBond(d.Amount))
 	case p == ForEscrow:
-		return excess(d.Amount, l.TakeEscrow(d.Amount))
+		spent = excess(d.Amount, l.TakeEscrow(d.Amount))
 	case c != nil && c.Surety.IsPledged() && c.Surety.Guarantor == d.From:
 		spent, c.Surety.Amount = excess(d.Amount, c.Surety.Amount), excess(c.Surety.Amount, d.Amount)
 	default:
 		spent = d.Amount
 	}
-	return excess(spent, l.Debit(ledger.Recouped, d.From, spent)) // A surety goes there when its chain leaves.
+	return excess(spent, l.Debit(ledger.Recouped, d.From, spent))
 }

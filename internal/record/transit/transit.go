@@ -2,8 +2,8 @@
 // as they are. docs/money.md is its specification.
 //
 // payouts.go moves ether to the chains, and deposits.go from them. sureties.go has a chain pay for its own misses.
-// exits.go empties a chain that leaves. reconcile.go joins a ledger with chains that have
-// survived to other points, for a successor. sum.go adds all ether up.
+// exits.go empties a chain that leaves. book.go keeps what a recovery must know of a chain, and succession.go
+// continues each chain from its last surviving block. sum.go adds all ether up. release5.go is for older successors.
 //
 // Invariants:
 //   - A payout leaves the ledger when it is recorded. It is then credited by one final block, or returned, and never both.
@@ -97,13 +97,15 @@ func (t *Transit) Index(chains int) {
 	}
 }
 
-// Clone returns a copy for a successor, which shares no memory with t. It lacks Earlier, whose blocks may be undone.
+// Clone returns a copy for a successor, which shares no memory with t. It has a Book for each chain, and lacks Earlier, whose
+// blocks may be undone.
 func (t *Transit) Clone() *Transit {
 	encoded, _ := rlp.EncodeToBytes(t) // No field can fail to encode, or to decode again.
 	clone := new(Transit)
 	_ = rlp.DecodeBytes(encoded, clone)
-	clone.Earlier = nil
 	clone.Index(len(t.Chains))
+	clone.OpenBooks()
+	clone.Earlier = nil
 	return clone
 }
 

@@ -36,14 +36,6 @@ type money struct {
 	// returned has what each holder had on a public chain when it left, and returnedPayouts what payouts' recipients had.
 	returned        map[common.Address]*big.Int
 	returnedPayouts big.Int
-	// lostPayouts is set if a recovery has said that some payouts are neither in the ledger nor on their chain, and
-	// undebitedPayouts if it has said that some are in both.
-	lostPayouts, undebitedPayouts bool
-}
-
-// wasAnnounced reports whether a recovery has said that ether would be missing, or the opposite for a negative amount.
-func (m *money) wasAnnounced(missing *big.Int) bool {
-	return (missing.Sign() > 0 && m.lostPayouts) || (missing.Sign() < 0 && m.undebitedPayouts)
 }
 
 // suretyEther is more than a chain's budget, so the surety causes no refusal.
@@ -103,9 +95,9 @@ func (w *world) payers() []*ecdsa.PrivateKey {
 
 // A ledgerAccount is the result of keelhaul_getPayouts.
 type ledgerAccount struct {
-	Balance, PaidOut, Advance, Prepaid hexutil.Big
-	Nonce                              hexutil.Uint64
-	Payouts                            []struct{ Status string }
+	Balance, PaidOut hexutil.Big
+	Nonce            hexutil.Uint64
+	Payouts          []struct{ Status string }
 }
 
 // payOutOn moves a part of a balance to a chain. It may then replay the order, or send one with another recipient.

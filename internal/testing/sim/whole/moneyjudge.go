@@ -36,7 +36,7 @@ func (w *world) awarded(address common.Address) *big.Int {
 	if returned := w.money.returned[address]; returned != nil {
 		sum.Sub(sum, returned)
 	}
-	return sum.Sub(sum, account.Advance.ToInt())
+	return sum
 }
 
 // gainOf returns what an address has on a chain beyond its initial balance.
@@ -63,7 +63,6 @@ func (w *world) transits() (all []chainTransit) {
 // gained by deposits from the chains and by a surety, less the penalties of hidden receipts.
 func (w *world) judgeTransit(final *outcome) *big.Int {
 	m, member := &w.money, w.of(config.Settlement)[0]
-	w.judgePrepaid(w.settledAccount(m.hidden.Promise.Beneficiary)) // The claim below repays its advance.
 	isClaimed := w.succeededAt == 0 || call(member.URL(), nil, "keelhaul_claim", m.hidden) == nil
 	paid := w.awarded(m.hidden.Promise.Beneficiary)
 	if m.hidden.Promise.Penalty.CmpBig(paid) != 0 {
@@ -74,7 +73,6 @@ func (w *world) judgeTransit(final *outcome) *big.Int {
 	for _, key := range w.payers() {
 		account := w.settledAccount(crypto.PubkeyToAddress(key.PublicKey))
 		missing.Add(missing, account.PaidOut.ToInt())
-		gained.Sub(gained, w.judgePrepaid(account))
 	}
 	gained.Sub(gained, genesis.Ether(uint64(len(m.sponsors))*newcomerEther).ToBig())
 	for _, t := range w.transits() {
@@ -95,21 +93,9 @@ func (w *world) judgeTransit(final *outcome) *big.Int {
 		}
 	}
 	if missing.Sign() != 0 {
-		w.judge.violateUnless(m.wasAnnounced(missing), etherIsMisplaced, paidOutOnce,
-			"the ledger has paid out %v wei more than the chains have credited", missing)
+		w.judge.violate(paidOutOnce, "the ledger has paid out %v wei more than the chains have credited", missing)
 	}
 	return gained
-}
-
-// judgePrepaid returns how much of an account's advance the escrow has paid, which must be all of it.
-// judgeLedger checks the advance against the verdicts. Only a successor can have one.
-func (w *world) judgePrepaid(account ledgerAccount) *big.Int {
-	advance, prepaid := account.Advance.ToInt(), account.Prepaid.ToInt()
-	if prepaid.Cmp(advance) != 0 || advance.Sign() > 0 && w.succeededAt == 0 {
-		w.judge.violate(conservation, "after %d recoveries, the escrow has paid %v of an advance of %v", len(w.predecessors), prepaid, advance)
-	}
-	w.judge.counts["accounts with a prepaid advance"] += prepaid.Sign()
-	return prepaid
 }
 
 // judgeSurety checks that a surety has repaid the penalties of its chain's misses and no others, and returns their sum.

@@ -12,6 +12,7 @@ import (
 
 // These bugs explain no violation. They only name scripts.
 const (
+	etherIsMisplaced      = 1597
 	witnessesAreAwaited   = 1852
 	expiryIsInDoubt       = 1902
 	removedChainIsAwaited = 1941
@@ -46,8 +47,8 @@ func (w *world) forgetAPenalty() {
 	beforeTheClaim := replacement("rollback", func(n *node) *memfs.FS { return w.snapshots[0][n.machine.Disk].Restart() })
 	i := w.inject(beforeTheClaim, slices.Concat(w.of(config.Settlement), w.of(config.Oracle)))
 	w.recover(true)
-	if w.heal(i); w.settle() {
-	}
+	w.heal(i)
+	w.settle()
 }
 
 func (w *world) loseEveryCopy() {
@@ -55,8 +56,8 @@ func (w *world) loseEveryCopy() {
 	w.outdateSnapshots()
 	empty := replacement("new disk", func(*node) *memfs.FS { return memfs.New() })
 	w.heal(w.inject(empty, slices.Concat(w.of(config.Settlement), w.of(config.ChainRole)[:1])))
-	if w.followRunbook(); w.settle() {
-	}
+	w.followRunbook()
+	w.settle()
 }
 
 func (w *world) restartBeforeAFirstStart() {

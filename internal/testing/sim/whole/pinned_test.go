@@ -70,7 +70,7 @@ func TestMembersElectOnceTheAbsentWitnessesAreWaived(t *testing.T) {
 }
 
 func TestASuccessorPutsAllEtherWhereItBelongs(t *testing.T) {
-	knownbug.Expect(t, 1597, playPinned(t, etherIsMisplaced))
+	passPinned(t, etherIsMisplaced, pinnedNetworks, "successors")
 }
 
 func TestAFinalBlockOutlivesTheDisksOfItsChainAndOfAllMembers(t *testing.T) {

@@ -60,7 +60,7 @@ func (w *world) judgeSum() {
 	sum.Add(sum, &w.money.returnedPayouts)
 	for _, address := range addresses {
 		account := w.settledAccount(address)
-		sum.Add(sum, account.Balance.ToInt()).Sub(sum, account.Advance.ToInt()).Add(sum, account.Prepaid.ToInt())
+		sum.Add(sum, account.Balance.ToInt())
 	}
 	for _, t := range w.transits() {
 		held := new(big.Int)
@@ -78,8 +78,7 @@ func (w *world) judgeSum() {
 		missing.Add(missing, new(big.Int).Mul(balance.ToBig(), big.NewInt(int64(w.foundingChains))))
 	}
 	if missing.Sub(missing, sum); missing.Sign() != 0 {
-		w.judge.violateUnless(w.money.wasAnnounced(missing), etherIsMisplaced, conservation,
-			"the network has %v wei less than it began with", missing)
+		w.judge.violate(conservation, "the network has %v wei less than it began with", missing)
 	}
 }
 

@@ -99,16 +99,11 @@ func (w *world) recover(wantsSuccessor bool) {
 		arguments = append(arguments, "--successor")
 	}
 	plan, err := w.run(append([]string{"recover", "plan"}, arguments...)...)
-	w.money.lostPayouts = w.money.lostPayouts || strings.Contains(plan, "payouts that the undone blocks")
-	w.money.undebitedPayouts = w.money.undebitedPayouts || strings.Contains(plan, "may pay them a second time")
 	_, advice, _ := strings.Cut(plan, "To accept this")
-	if strings.Contains(advice, "--misplace-ether") {
-		w.judge.violateUnless(w.mostMembersHaveLostData(), etherIsMisplaced, conservation, "a plan asks for --misplace-ether")
-	}
 	if strings.Contains(advice, "--lose-chain-blocks") {
 		w.undidBlocksAt = w.now()
 	}
-	for _, flag := range []string{"--successor", "--lose-chain-blocks", "--misplace-ether"} {
+	for _, flag := range []string{"--successor", "--lose-chain-blocks"} {
 		if strings.Contains(advice, flag) {
 			arguments = append(arguments, flag)
 		}
@@ -126,6 +121,7 @@ func (w *world) recover(wantsSuccessor bool) {
 // install gives the nodes what keelhaul recover has written.
 func (w *world) install(out string) {
 	recovered := must(config.Load(out + "/config"))
+	check(recovered.LoadInheritance())
 	isSuccessor := recovered.Genesis.Hash() != w.Genesis.Hash()
 	for _, n := range w.nodes {
 		n.failure = nil

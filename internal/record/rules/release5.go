@@ -11,7 +11,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// This file keeps a successor from paying again what a lost settlement block has paid.
+// This file is frozen. A recovery by release 5 had no paid list, so it guessed what lost settlement blocks had paid. These rules act
+// on such guesses, which a recovery now passes on, and never adds to.
 
 // presumePaid counts the penalties that lost blocks have paid to a beneficiary towards its claim, if those blocks can have
 // judged it. Nothing shows which promises they were for, but the sum comes out the same in any order of claims.
@@ -73,3 +74,6 @@ func (a *blockApplier) cancelRepeatedWithdrawals() {
 		a.Transit.CancelPrepaidWithdrawals(a.Ledger, a.genesis.Operator)
 	}
 }
+
+// above returns a - b, or zero if b is larger.
+func above(a, b uint256.Int) uint256.Int { return *a.Sub(&a, new(lesser(a, b))) }
