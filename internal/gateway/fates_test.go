@@ -348,6 +348,7 @@ func TestARefusalNamesNoNonceThatCountsADoubtfulLeg(t *testing.T) {
 	}
 }
 
+// Guarantees: G11.
 func TestPendingCountsNoLegThatItsChainHasShownAsMissed(t *testing.T) {
 	for _, c := range []struct {
 		shown, held string
@@ -397,6 +398,7 @@ func TestAPromiseWhoseLegLandsLateIsNotCalledBroken(t *testing.T) {
 	past{}.start(t).wantGist(t, "/", "keelhaul_getTransactionStatus", strings.Replace(exactLookUp, "exact", "exakt", 1), "malformed")
 }
 
+// Guarantees: G54.
 func TestALookUpThatFindsNothingSaysHowFarBackItReaches(t *testing.T) {
 	sinceMs := func(s *testNetwork) int64 {
 		var none struct {

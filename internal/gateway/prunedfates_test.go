@@ -78,3 +78,17 @@ func TestABundlesOtherLegIsNotCalledMissedBeyondTheIndex(t *testing.T) {
 	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 2, script: past{}.decide})
 	s.wantGist(t, "/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash()), "broken:landed:pruned")
 }
+
+func TestALostBlockIsNeitherAwaitedNorTakenForAMiss(t *testing.T) {
+	p := past{verdict: "broken", atDeadline: true, isReplaced: true, refused: refusal.NonceTooLow, nonces: protocol.NoncesTaken}
+	s, chain := newTestNetwork(t), p.chain()
+	for _, method := range []string{"eth_getTransactionReceipt", "eth_getHeaderByNumber"} {
+		chain[method] = always(nil, refusal.Lost)
+	}
+	s.serve("oracle-1", p.oracle("oracle-1"))
+	s.serve("ferrow", chain)
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 2, script: p.decide})
+	s.wantGist(t, "/", "keelhaul_getTransactionStatus", exactLookUp, "paid:pruned")
+	s.wantGist(t, "/chain/ferrow", "eth_sendRawTransaction", "["+quoted(oldTx)+"]", "pruned")
+	s.wantGist(t, "/chain/ferrow", "eth_getTransactionByHash", fmt.Sprintf("[%q]", oldTx.Hash()), "lost")
+}

@@ -18,3 +18,10 @@ func IsForGood(err error) bool {
 
 // RulesOutAction is IsForGood for a user's action in the record, whose chain never opens again once it has closed.
 func RulesOutAction(err error) bool { return IsForGood(err) || errors.Is(err, UnknownChain) }
+
+// IsForgotten reports whether err says that history is gone, so that to ask again will not help. It proves nothing about
+// what that history held.
+func IsForgotten(err error) bool {
+	reason, _ := errors.AsType[Reason](err)
+	return reason.Kind() == Forgotten
+}

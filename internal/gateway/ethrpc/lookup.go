@@ -40,7 +40,7 @@ func (e *endpoint) transactionByHash(ctx context.Context, method string, p jsonr
 			if err := read(); err != nil || tx != nil {
 				return tx, err
 			}
-			if errors.Is(err, refusal.Pruned) {
+			if refusal.IsForgotten(err) {
 				return nil, err
 			}
 			return nil, refusal.Unavailable.Because("the transaction is in no block yet, and may have a promise")
@@ -49,7 +49,9 @@ func (e *endpoint) transactionByHash(ctx context.Context, method string, p jsonr
 		case block == 0:
 			return nil, refusal.PromiseBroken.Because("it was promised for block %d", missed)
 		}
-		if err := e.AwaitBlock(waiting, block); err != nil {
+		if err := e.AwaitBlock(waiting, block); errors.Is(err, refusal.Lost) {
+			return nil, err
+		} else if err != nil {
 			return nil, refusal.Unavailable.Because("the transaction is promised for block %d, not shown yet", block)
 		}
 		missed = block

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -141,7 +140,7 @@ func (e *endpoint) pollHeader(number promise.BlockNumber) (json.RawMessage, erro
 	for backoff := minPollInterval; ctx.Err() == nil; backoff = min(2*backoff, maxPollInterval) {
 		var header *json.RawMessage
 		err := e.read(ctx, callTimeout, &header, "eth_getHeaderByNumber", hexutil.Uint64(number))
-		if errors.Is(err, refusal.Pruned) {
+		if refusal.IsForgotten(err) {
 			return nil, err
 		}
 		if err == nil && header != nil {

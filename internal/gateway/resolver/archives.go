@@ -3,7 +3,6 @@ package resolver
 import (
 	"cmp"
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -99,7 +98,7 @@ func (r *Resolver) AskForOlder(ctx context.Context, sinceMs uint64, result any, 
 		if err == nil {
 			found.Store(&answer)
 			stop()
-		} else if isNeeded && !errors.Is(err, refusal.Pruned) {
+		} else if isNeeded && !refusal.IsForgotten(err) {
 			doubts[i] = ErrNoArchive
 		}
 	})

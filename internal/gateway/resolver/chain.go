@@ -98,7 +98,7 @@ func (c chain) deliveredLegBlock(ctx context.Context, hash common.Hash) (promise
 func (c chain) receiptBlock(ctx context.Context, hash common.Hash) (promise.BlockNumber, error) {
 	var receipt struct{ BlockNumber hexutil.Uint64 }
 	err := c.read(ctx, &receipt, "eth_getTransactionReceipt", hash)
-	if errors.Is(err, refusal.Pruned) { // Either the transaction's block is pruned, or the index of such blocks has a gap.
+	if refusal.IsForgotten(err) { // Either the transaction's block is pruned, or the index of such blocks has a gap.
 		if block, err := c.legBlock(ctx, hash); block > 0 || err != nil {
 			return block, err
 		}
@@ -155,7 +155,9 @@ func (c chain) provenFateOfLeg(ctx context.Context, hash common.Hash, block prom
 	if fate != Open || !c.isDue(block) {
 		return fate, err
 	}
-	if c.nodesOf(c.index).AwaitBlock(ctx, block) != nil {
+	if err := c.nodesOf(c.index).AwaitBlock(ctx, block); errors.Is(err, refusal.Lost) {
+		return Unknown, err
+	} else if err != nil {
 		return Unknown, refusal.Unavailable.Because("block %d is due, and not shown", block)
 	}
 	fate, _, err = c.fateOfLeg(ctx, hash, block)
@@ -172,7 +174,7 @@ func (c chain) fateOf(ctx context.Context, tx *ethtx.Tx, mayBeOnItsWay bool) (Fa
 	if err == nil { // Block 0 is always shown. The receipt then decides, which geth has for longer than the index.
 		fate, err = c.provenFateOfLeg(ctx, tx.Hash, block)
 	}
-	if fate != Absent && !errors.Is(err, refusal.Pruned) {
+	if fate != Absent && !refusal.IsForgotten(err) {
 		return fate, err
 	}
 	var isLatest bool // The chain knows this however old the block is.

@@ -120,7 +120,7 @@ func (r *Resolver) FatesOfLegs(ctx context.Context, sought common.Hash, s *Searc
 		case r.mayHaveLostPromises():
 			fates[i], err = c.fateAfterLoss(ctx, leg)
 		}
-		if errors.Is(err, errBeyondIndex) {
+		if errors.Is(err, errBeyondIndex) || errors.Is(err, refusal.Lost) {
 			fates[i] = Forgotten
 		}
 	})
@@ -253,7 +253,7 @@ func (r *Resolver) ruleOutPromise(ctx context.Context, hash common.Hash, s *Sear
 			found[i] = refusal.Pruned.Saying("%s has the transaction in block %d, so do not pay again; its promise is pruned "+
 				"from the record, or was lost in a recovery", chains[i].Name, block)
 			stop()
-		case errors.Is(err, refusal.Pruned):
+		case refusal.IsForgotten(err):
 			unknown[i] = refusal.Pruned.Because("the record has no promise for it, and %s cannot rule out an older one", chains[i].Name)
 		case err != nil:
 			unknown[i] = refusal.Unavailable.Because("the record has no promise for it, and %s, which may know of an older "+

@@ -137,6 +137,8 @@ func (r *Resolver) NewestPromise(ctx context.Context, hash common.Hash) (*Search
 func (r *Resolver) newestPromise(ctx context.Context, hash common.Hash, options api.FindOptions) (*Search, error) {
 	s, err := r.searchRecord(ctx, hash, options)
 	switch {
+	case errors.Is(err, refusal.Lost):
+		return nil, err
 	case err != nil:
 		return nil, errNoOracle
 	case s.Status == Honored:

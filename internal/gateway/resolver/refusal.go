@@ -170,9 +170,9 @@ func (r *Resolver) checkLeg(ctx context.Context, f *Refusal, i int) (isKnown boo
 		return true, refusal.AlreadyKnown.Because("the transaction is promised for a block")
 	case fate == Open && errors.Is(f.Err, refusal.BundleRequired): // The whole bundle, for which it asks, gets the receipt.
 		return true, nil
-	case isTooLow && errors.Is(err, refusal.Pruned):
+	case isTooLow && refusal.IsForgotten(err):
 		return true, errSpentLongAgo(i)
-	case isTooLow || fate == Unknown && !errors.Is(err, refusal.Pruned):
+	case isTooLow || fate == Unknown && !refusal.IsForgotten(err):
 		return fate == Absent, nil
 	}
 	// The sender's nonce shows whether another transaction has replaced this one. It also closes a gap in the chain's index.

@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// Guarantees: G10, G29.
 func TestAnyClockRefusesAnExpiredRequestButNotForGood(t *testing.T) {
 	const day = 86_400_000
 	for name, c := range map[string]struct {
@@ -76,6 +77,7 @@ func (r *rig) overrideThrough(last promise.BlockNumber) {
 	r.apply(Entry{AccountsChunk: r.chunkOf(accounts.New(r.genesis.Funding()), 0)})
 }
 
+// Guarantees: G10.
 func TestOnlyAFirstBlockBeyondALostLogRulesOutItsPromise(t *testing.T) {
 	r := newRig(t)
 	r.overrideThrough(20)
@@ -94,6 +96,7 @@ func TestOnlyAFirstBlockBeyondALostLogRulesOutItsPromise(t *testing.T) {
 	}
 }
 
+// Guarantees: G6.
 func TestARequestThatNamesItsLastBlockGetsNoSecondPromiseAfterAnOverride(t *testing.T) {
 	r := newRig(t)
 	r.overrideThrough(20)

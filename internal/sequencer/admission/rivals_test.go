@@ -34,6 +34,7 @@ func TestAHigherFeeCancelsAWaitingRequestAtOnce(t *testing.T) {
 	w.expect("nonce_too_low 5.1 5.0")
 }
 
+// Guarantees: G12.
 func TestAnEqualFeeStaysBehindAWaitingRequest(t *testing.T) {
 	w := newWalletRig(t)
 	mixed := spend{from: 1, to: 7, price: gwei / 2, feeCap: 3 * gwei}
