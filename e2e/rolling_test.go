@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -49,6 +50,13 @@ func TestTheReleaseBeforeIsUpgradedWithNoStop(t *testing.T) {
 		old.start(harness.Binary, name)
 	}
 	refusedNothing(t, s.auditUnharmed())
+	old.stop("quay")
+	old.launch(old.binary, "quay")
+	harness.Eventually(t, "status names a chain that has gone back", func() error {
+		output, _ := command(t, harness.Binary, "status", "--dir", old.dir).CombinedOutput() // It fails if there is a problem.
+		return expect(strings.Contains(string(output), "quay runs release 5, so it credits no payouts"), "it says:\n%s", output)
+	})
+	old.restartWith(harness.Binary, "quay")
 	succeeds(t, admin("set-chain", "quay", "--gas-limit", "3000000000")...)
 	s.checkServes()
 }
@@ -76,6 +84,11 @@ func (n *oldNetwork) stop(name string) {
 
 // start starts a node, and waits until the network has no problem.
 func (n *oldNetwork) start(binary, name string) {
+	n.launch(binary, name)
+	succeeds(n.t, "status", "--dir", n.dir, "--wait", harness.Timeout.String())
+}
+
+func (n *oldNetwork) launch(binary, name string) {
 	log, err := os.OpenFile(devnet.LogFile(n.dir, name), os.O_WRONLY|os.O_APPEND, 0)
 	check(n.t, err)
 	defer log.Close()
@@ -85,5 +98,4 @@ func (n *oldNetwork) start(binary, name string) {
 	check(n.t, cmd.Start())
 	n.node(name).PID = cmd.Process.Pid
 	n.byHand[name] = cmd
-	succeeds(n.t, "status", "--dir", n.dir, "--wait", harness.Timeout.String())
 }

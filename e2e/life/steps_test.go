@@ -118,6 +118,7 @@ func (l *life) upgrade() {
 
 // awaitPruning waits for the nodes that prune blocks. So few promises do not fill a segment of a sequencer's log.
 func (l *life) awaitPruning() {
+	l.dial() // A node that has moved has another certificate.
 	network := l.Config()
 	for _, node := range network.Nodes {
 		if node.Role != config.Sequencer && node.Name != archiveOracle && !devnet.HasEngine(network.Genesis, node) {

@@ -94,6 +94,9 @@ func (m *Member) answerWantStatus(
 		// A chain needs only its own part. Otherwise the statuses would grow with the square of the number of chains.
 		status.Chains = status.Chains[:chain+1]
 		clear(status.Chains[:chain])
+		if own := &status.Chains[chain]; own.Due != nil && status.Page.Height > 0 && !want.KeepsPages {
+			own.Due = &protocol.DuePayments{SinceMs: own.Due.SinceMs, Credited: own.Due.Credited}
+		}
 		status.AnnouncedMs = m.appliedMs + protocol.NoticeMs(m.genesis)
 	}
 	if m.attestor != nil && !slices.Contains(m.sequencers, asker) {

@@ -117,6 +117,9 @@ func Run(ctx context.Context, n *node.Node) error {
 			status["problem"] = "its disk is nearly full, and no promises are made while that holds for most members; " +
 				"make room, or lower tuning.retain_mib"
 		}
+		if err := pages.Problem(); err != nil && status["problem"] == nil {
+			status["problem"] = err.Error()
+		}
 		if electorate.problem != "" {
 			status["problem"] = electorate.problem
 		}

@@ -86,7 +86,7 @@ func (c *Chain) requestSettlementStatus(now time.Time) {
 	withProof := c.proofWanted.Swap(false) || c.needsProofToSeal()
 	want := &protocol.WantSettlementStatus{
 		ViaFollowers: !f.hearsLeader(now), SentMs: uint64(now.UnixMilli()), WithProof: withProof,
-		Seen: max(f.height, f.heightOnDisk), Attestation: f.attestation, Progress: c.progressForMembers(),
+		Seen: max(f.height, f.heightOnDisk), Attestation: f.attestation, Progress: c.progressForMembers(), KeepsPages: true,
 	}
 	f.questions.Note(now, want)
 	for _, member := range f.members {

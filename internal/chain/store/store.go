@@ -257,12 +257,12 @@ func (d *Store) Follow(now time.Time, c *machine.Chain) {
 	}
 }
 
-// Problem returns why the disk cannot be rebuilt, or nil.
+// Problem returns why the disk cannot be rebuilt, or takes no payouts, or nil.
 func (d *Store) Problem() error {
 	if d.isBeyondRepair.Load() {
 		return errBeyondRepair
 	}
-	return nil
+	return d.Pages.Problem()
 }
 
 // noteFinal notes that the blocks up to final were final at a settlement height.

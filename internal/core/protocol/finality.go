@@ -109,6 +109,8 @@ type WantSettlementStatus struct {
 	Attestation *Attestation `pb:"40"`
 	// Progress comes from the nodes of a chain that has a standby.
 	Progress *NodeProgress `pb:"41"`
+	// KeepsPages comes from a chain's node that stores the cashbook. Once the record has pages, no other learns of a payout.
+	KeepsPages bool `pb:"301"`
 }
 
 // RelayAfter is how long a node goes without a status from settlement's leader before it sets ViaFollowers.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 )
 
@@ -49,4 +50,13 @@ func (o *Overview) CheckIsUpgraded() error {
 			"and after an upgrade run keelhaul admin finish-upgrade")
 	}
 	return nil
+}
+
+// checkChainsReleases reports a chain's node that has gone back to a program without the cashbook. Nothing on its disk stops that.
+func (o *Overview) checkChainsReleases() {
+	for _, n := range o.Nodes {
+		if n.Role == config.ChainRole && n.State != Down && n.Release < genesis.Release6 && o.Release >= genesis.Release6 {
+			o.report("%s runs release %d, so it credits no payouts; upgrade it", n.Name, n.Release)
+		}
+	}
 }

@@ -15,7 +15,9 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/page"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -30,6 +32,8 @@ const (
 	fileBytes = 4 << 10
 	// maxOffered bounds the pages that wait to be written. A member fetches those that did not fit.
 	maxOffered = 16
+	// problemAfter is far longer than it takes to fetch a page, or to replace a lost one by a snapshot.
+	problemAfter = 30 * time.Second
 )
 
 // Config says where a Store keeps its pages, and where it gets them.
@@ -55,6 +59,9 @@ type Mark struct {
 // MarkOf returns the Mark of a status. Its payouts are those that the status lists as credited or due.
 func MarkOf(status *protocol.SettlementStatus) Mark {
 	m := Mark{Height: status.Height, Page: status.Page, Chains: make([]page.Chain, len(status.Chains))}
+	if status.Release >= genesis.Release6 && status.Page == (page.ID{}) {
+		return m // A successor's first snapshot comes with its first block, and has the payouts that it has inherited.
+	}
 	for i, c := range status.Chains {
 		if m.Chains[i].Final = c.Final; c.Due != nil {
 			m.Chains[i].Payouts = c.Due.Credited + uint64(len(c.Due.Payouts))
@@ -75,8 +82,10 @@ type Store struct {
 	// booked advances even if pages come faster than they are stored.
 	booked, next, latest Mark
 	// isLost is set while no member has had the page of latest.
-	isLost  bool
-	changed chan struct{} // closed and replaced when run or booked changes
+	isLost bool
+	// lackingSince is zero unless a page is missing. It is when booked last advanced, or when the lack began.
+	lackingSince time.Time
+	changed      chan struct{} // closed and replaced when run or booked changes
 }
 
 type held struct {
@@ -122,10 +131,12 @@ func (s *Store) wakeUp() {
 // book advances booked, and wakes those who wait. The caller holds mu.
 func (s *Store) book() {
 	if s.holds(s.next.Page) {
-		s.booked, s.next = s.next, s.latest
+		s.booked, s.next, s.lackingSince = s.next, s.latest, time.Time{}
 	}
 	if s.holds(s.latest.Page) {
-		s.booked, s.isLost = s.latest, false
+		s.booked, s.isLost, s.lackingSince = s.latest, false, time.Time{}
+	} else if s.lackingSince.IsZero() {
+		s.lackingSince = time.Now()
 	}
 	close(s.changed)
 	s.changed = make(chan struct{})
@@ -169,6 +180,17 @@ func (s *Store) CheckBlock(chain int, h *protocol.Header) error {
 		return fmt.Errorf("block %d has payouts that this disk's cashbook lacks so far", h.Number)
 	}
 	return nil
+}
+
+// Problem tells the operator if a page has been missing for long, and is otherwise nil.
+func (s *Store) Problem() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lackingSince.IsZero() || time.Since(s.lackingSince) < problemAfter {
+		return nil
+	}
+	return fmt.Errorf("it lacks the cashbook's page of block %d, so it takes no payout and no checkpoint; "+
+		"check its disk, and its links to the members' peer ports", s.latest.Page.Height)
 }
 
 // Changed returns a channel that is closed when Booked may have changed.

@@ -157,11 +157,14 @@ func TestAPayoutIsBookedOnlyOnceItsPageHasCome(t *testing.T) {
 		if chain.CheckBlock(0, block) == nil {
 			t.Fatal("the disk may take a payout without its page")
 		}
+		if chain.Problem() == nil {
+			t.Fatal("nobody is told")
+		}
 
 		n.set(map[string]*Store{"a": nil, "b": member})
 		time.Sleep(mostPatience + time.Second)
 		wantBooked(t, chain, 2)
-		check(t, chain.CheckBlock(0, block))
+		check(t, errors.Join(chain.CheckBlock(0, block), chain.Problem()))
 	})
 }
 

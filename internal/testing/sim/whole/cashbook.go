@@ -16,7 +16,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
-	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 	"github.com/keelhaul/keelhaul/internal/rollup/pagestore"
@@ -90,7 +89,7 @@ func (w *network) judgePages(n *node) {
 	}
 	for chain, held := range w.payoutsOn(n) {
 		id := w.Genesis.Chains[chain].ChainID
-		if held <= max(n.recoveredPayouts[id], w.inheritedPayouts(chain)) || id == w.leavingID { // A closed chain's payouts may go back to the ledger.
+		if held <= n.recoveredPayouts[id] || id == w.leavingID { // A closed chain's payouts may go back to the ledger.
 			continue
 		}
 		w.judge.counts["payouts compared with their disk's pages"]++
@@ -101,16 +100,8 @@ func (w *network) judgePages(n *node) {
 	}
 }
 
-// inheritedPayouts counts a chain's payouts, credited or pending, whose ledger is a successor's inheritance.
-func (w *network) inheritedPayouts(chain int) uint64 {
-	if w.Genesis.Succession == nil || chain >= len(w.Genesis.Succession.Heads) {
-		return 0
-	}
-	return rules.NewState(w.Genesis).Transit.Chains[chain].Ordered()
-}
-
-// noteRecoveredPayouts excuses the payouts on a disk that keelhaul recover has written. It may have had no pages, but
-// only the record of a backup.
+// noteRecoveredPayouts excuses the payouts on a disk that keelhaul recover has written. Their ledger is a successor's
+// inheritance, or may be the record of a backup.
 func (w *network) noteRecoveredPayouts(n *node) {
 	if n.recoveredPayouts == nil {
 		n.recoveredPayouts = map[uint64]uint64{}
