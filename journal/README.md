@@ -87,6 +87,8 @@ A few terms recur:
   are declined. A restarted chain holds back its seals while a sequencer still has legs for them.
 - [late-claims.md](late-claims.md): A late claim or split shows its old blocks by Merkle paths, which a member adds, and only a
   broken promise is opened.
+- [who-pays-for-a-miss.md](who-pays-for-a-miss.md): A surety repays no promise from an outage of the sequencers, which settlement
+  witnesses. Signed acknowledgements would have let a team farm penalties.
 - [paying-after-a-loss.md](paying-after-a-loss.md): What an override or a successor has lost is paid, and only once.
 - [successors.md](successors.md): Settlement never goes back. Anchors reveal a rollback, and an offline command makes a
   new group or a successor network.

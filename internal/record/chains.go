@@ -37,7 +37,8 @@ func (t *ChainTerms) Chain() genesis.Chain {
 const completePrefix = "complete"
 
 // Complete returns an action that, like Hold, only settlement itself puts in a block. It says that with this block the
-// record has every promise that the sequencers made before they knew the block of that height.
+// record has every promise that the sequencers made before they knew the block of that height. So it also shows
+// that their log was still moving after that block.
 func Complete(height uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(completePrefix), height)
 }

@@ -36,10 +36,18 @@ func (m *Member) newRegistry() *genesis.Registry {
 	return nil
 }
 
-// needsPromiseLogEnd reports whether a withdrawal or a closed chain waits for the record to have some promises.
+// needsPromiseLogEnd reports whether a withdrawal or a closed chain waits for the record to have some promises, or a surety
+// depends on it.
 func (m *Member) needsPromiseLogEnd() bool {
 	isLeaving := func(c genesis.Chain) bool { return c.IsLeaving() }
-	return m.machine.writer.SettlementStatus().Withdrawing || slices.ContainsFunc(m.machine.genesis.Chains, isLeaving)
+	return m.machine.writer.SettlementStatus().Withdrawing || slices.ContainsFunc(m.machine.genesis.Chains, isLeaving) || m.hasSurety()
+}
+
+// hasSurety reports whether the rules watch for outages of the sequencers, which no surety pays for.
+func (m *Member) hasSurety() bool {
+	status := m.machine.writer.SettlementStatus()
+	return status.Release >= genesis.Release6 &&
+		slices.ContainsFunc(status.Chains, func(c protocol.ChainFinality) bool { return c.Surety != nil })
 }
 
 // ownActions returns the actions with which settlement itself ends the open block.
@@ -49,7 +57,7 @@ func (m *Member) ownActions() (actions [][]byte) {
 	}
 	height := m.completeness.height
 	mayLeave := func(c genesis.Chain) bool { return c.IsLeaving() && c.ClosedAt <= height }
-	if slices.ContainsFunc(m.machine.genesis.Chains, mayLeave) {
+	if slices.ContainsFunc(m.machine.genesis.Chains, mayLeave) || m.hasSurety() {
 		actions = append(actions, record.Complete(height))
 	}
 	if m.asksForSnapshot() {

@@ -3,20 +3,20 @@
 - **State:** partly fixed
 - **Found by:** an independent check, by reading
 - **Kind:** loss
-- **Known issue:** A surety repays a stated leg that the sequencers never delivered (G52).
+- **Known issue:** A surety repays a leg that running sequencers have withheld, or could not get to its chain (G52).
 - **How it showed:** Claims of receipts that an override had lost, or that a stolen key had signed, were charged to the
   chain. It was also reported as 1566.
 - **Cause:** Every missed leg counted as its chain's fault.
 - **Fix:** From release 5 on, a surety repays only a promise of this network whose statement is in the record. A claim that
-  comes first is charged when the statement follows, so a chain gains nothing by hurrying. A stated leg that the sequencers
-  never delivered is still charged.
+  comes first is charged when the statement follows, so a chain gains nothing by hurrying.
+  From release 6 on, it repays no leg that was stated in [an outage of the sequencers](../who-pays-for-a-miss.md), or in the second before.
 - **Cost:** The operator bears those penalties.
-- **Test:** `TestASuretyRepaysOnlyAPromiseThatTheSequencersHaveStated`. `TestASuretyRepaysNoLegThatWasLostWithTheSequencers` is
+- **Test:** `TestASuretyRepaysOnlyAPromiseThatTheSequencersHaveStated`, `TestASuretyRepaysNoLegThatWasLostWithTheSequencers`,
+  `TestASuretyRepaysNoLegThatTheSequencersStateAfterTheirOutage`, `TestATeamThatIgnoresItsLegsFarmsNothing`,
+  `TestASuretyRepaysAHaltOfItsChainAndNoOutageOfTheSequencers`. `TestASuretyRepaysNoLegThatRunningSequencersHaveWithheld` is
   expected to fail.
-- **Still open:** The stated legs. Today's record is the same whether the operator withholds a leg or the chain ignores
-  it. [An attempt](../surety-pays-for-known-legs.patch) spared the surety if the final block ends before the leg's
-  position. This bug's test then held, but a team that seals empty blocks took penalties from the escrow, and
-  `TestWhoeverHasPledgedASuretyGainsNothingByMakingItsChainLag` failed (G52). This was filed as a limit, since the brief
-  allows one promiser. That is no proof: a chain that signs its acknowledgement promises nothing, and receipts wait for
-  acknowledgements already. A promise would then have to be void until it is acknowledged, and the record hold the
-  signature. That changes the log and the record, and was not built.
+- **Still open:** Sequencers that reach settlement, and not the chain, for the whole grace period, by a partition or by ill will.
+  A chain that ignores them leaves the same record, and the same signatures, so nothing between these two parties can decide it.
+  [An attempt](../surety-pays-for-known-legs.patch) spared the surety if the final block ends before the leg's position, and a team
+  that seals empty blocks then took penalties from the escrow. A third party could decide it: the sequencers would hand
+  unacknowledged legs to the members, from whom the chain would fetch them. That was not built.

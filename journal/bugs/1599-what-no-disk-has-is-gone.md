@@ -10,4 +10,6 @@
   `--lose-chain-blocks`. Each such block, claim and undone payout is printed and counted. The judge does not read the
   disks, so it cannot tell whether one still had a copy.
 - **Test:** `TestAFinalBlockOutlivesTheDisksOfItsChainAndOfAllMembers` is expected to fail, and `TestSeeds` counts the cases.
-- **Limit:** Once a chain and most members have lost a final block, nothing may be left to bring it back.
+- **Limit:** Take two networks that differ only in the transactions of one final block, and destroy every copy of that block in
+  both, and all that was derived from it. The same bytes are left, so whatever brings back one of the blocks is wrong in the other
+  network. A hash that survives tells the two apart, but gives neither back. More copies only raise the number of disks that it takes.

@@ -16,4 +16,5 @@
   `TestSettlementRepairsWhatItCanProveAfterAllMembersHaveStopped` and
   `TestARecentBlockThatNoMemberHasKeepsTheNodeDownAndNamesTheCommand`.
 - **Limit:** The rules read the last 420 blocks or so. If one of those is damaged on every member, settlement stays down
-  and names `keelhaul recover`, which can take it from an oracle. A block that is damaged in every copy is gone.
+  and names `keelhaul recover`, which can take it from an oracle. A block that is damaged in every copy is gone: two
+  records that differ only in the bytes which the damage has overwritten leave the same copies. See bug 1599.

@@ -12,6 +12,7 @@
 - **Test:** `TestASuccessorPaysTheReceiptOfAKeyThatOnlyALostBlockAdded` and
   `TestASuccessorRefusesTheOldReceiptsThatDoNotBind`.
 - **Limit:** A successor cannot tell a thief's receipts from the honest ones of the same key, whose signatures are alike.
+  Take a lost receipt that the sequencers signed, and the same receipt signed by a thief afterwards: the disks and the claims are the same.
   `--fund` bounds what both are paid. It binds only keys that were replaced without a note, retired by the record or by `notes.json`, or
   named with `--stolen`, so a thief cannot use up what the holders of other receipts are owed. See
   `TestAThiefCannotUseUpWhatTheHoldersOfOtherKeysReceiptsAreOwed` and `TestAKeyWhoseRetirementIsLostMakesNoDebts`.

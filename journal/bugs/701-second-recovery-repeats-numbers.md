@@ -1,6 +1,6 @@
 # 701. A second recovery gives the sequence numbers and the eras of a lost settlement group again
 
-- **State:** fixed
+- **State:** limit
 - **Found by:** the simulation, before any release had the fault
 - **How it showed:** A new group jumped by 2^40, gave receipts, and lost its disks. Its successor began 2^22 *below* those
   receipts. A second new group was planned with exactly the first one's numbers, for which the bond can be slashed.
@@ -17,5 +17,6 @@
   exceed 2^53, so the gauges that show them are rounded, to 8 after a year.
 - **Test:** `TestARecoveryJumpsBeyondEarlierOnesOfWhichOnlyTheConfigurationIsLeft`,
   `TestRecoveriesThatKnowNothingOfEachOtherGiveOtherNumbersAndEras`, `TestARecoveryWithoutATraceOfAnEarlierOneRepeatsNoNumber`.
-- **Limit:** A recovery that is given only the earlier one's own inputs, old anchors included, cannot know of it. That is a
-  rollback of every disk and every anchor, as in bug 418.
+- **Limit:** Run `recover` twice on the same disks, anchors and configuration, at the same reading of the clock. Nothing tells the
+  second run that it is not the first, which must go on under the same genesis. So both give the same numbers. That is a rollback of
+  every disk and every anchor, as in bug 418.

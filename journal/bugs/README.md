@@ -538,7 +538,7 @@ The command removes the last three from a bug that is no longer open.
 | 671 | [A flood that waits for its answers is shed only after several seconds](671-steady-flood-is-shed-late.md) | fixed |
 | 690 | [A rollback of all data directories that crosses no settlement block goes unnoticed](690-short-rollback-goes-unnoticed.md) | fixed |
 | 700 | [A successor puts a part of a lost final block in its place, and calls the undone promises honored](700-successor-replaces-a-final-block.md) | fixed |
-| 701 | [A second recovery gives the sequence numbers and the eras of a lost settlement group again](701-second-recovery-repeats-numbers.md) | fixed |
+| 701 | [A second recovery gives the sequence numbers and the eras of a lost settlement group again](701-second-recovery-repeats-numbers.md) | limit |
 | 730 | [A leader that has just been paused promises sealed blocks of a distant chain](730-old-report-of-a-distant-chain.md) | fixed |
 | 760 | [A wallet's call is told that it was refused, although it won a promise](760-refused-after-winning-a-promise.md) | fixed |
 | 761 | [A client of release 1 stops when the list of chains changes](761-old-clients-reject-changed-chains.md) | limit |
@@ -611,7 +611,7 @@ The command removes the last three from a bug that is no longer open.
 | 1307 | [The example bridge credited a deposit that reverted](1307-bridge-credits-reverted-deposit.md) | fixed |
 | 1308 | [A successor never paid undone promises that only an archive had](1308-undone-promises-in-an-archive-are-unpaid.md) | fixed |
 | 1309 | [`recover` took its own old result for one that had never run](1309-recover-takes-its-old-result-for-unstarted.md) | fixed |
-| 1310 | [A moved member's old directory and anchor proved a false end](1310-moved-members-anchor-proves-a-false-end.md) | fixed |
+| 1310 | [A moved member's old directory and anchor proved a false end](1310-moved-members-anchor-proves-a-false-end.md) | limit |
 | 1311 | [The escrow could leave a successor before old receipts were claimed](1311-escrow-leaves-a-successor-before-old-claims.md) | fixed |
 | 1312 | [A successor said "the fund is spent" while its escrow was full](1312-fund-ignores-later-deposits.md) | fixed |
 | 1313 | [A second recovery ignored the copies of inherited blocks](1313-second-recovery-ignores-inherited-blocks.md) | fixed |
@@ -1002,6 +1002,7 @@ The command removes the last three from a bug that is no longer open.
 | 2182 | [Small errors in the operator's manual and tools](2182-small-errors-in-the-operators-manual-and-tools.md) | fixed |
 | 2201 | [A second successor left an undone promise of the first network unpaid](2201-second-successor-leaves-an-undone-promise-unpaid.md) | fixed |
 | 2202 | [A recovery took open legs that spent what a damaged block had paid](2202-open-legs-behind-damage-overspend.md) | fixed |
+| 2240 | [A wrong waiver forks the record](2240-wrong-waiver-forks-the-record.md) | limit |
 | 2280 | [A quiet subscription was cut behind a proxy](2280-a-quiet-subscription-dies-behind-a-proxy.md) | fixed |
 | 2281 | [An estimate without a block ignored its sender's promised call](2281-the-default-estimate-was-not-pending.md) | fixed |
 | 2320 | [A pause that was ordered while settlement was down had no note](2320-an-unconfirmed-pause-has-no-note.md) | fixed |

@@ -69,6 +69,7 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	reaches := a.reachesBefore(b.First > expected)
 	a.applyRollups(b) // step 1
 	a.noteSkip(expected)
+	a.noteOutage()
 	a.applyStatements(b) // step 2
 	a.noteSpans(b.First > expected)
 	for _, encoded := range b.Actions {

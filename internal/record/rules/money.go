@@ -162,7 +162,8 @@ func (s *State) checkSurety(tx *record.OperatorTx) error {
 func (a *blockApplier) chargeSureties(p *promise.Promise, missed uint16) {
 	rest := cappedPenalty(p)
 	for i := 0; a.Transit != nil && i < len(p.Legs); i++ {
-		if chain := a.genesis.ChainByID(p.Legs[i].ChainID); chain >= 0 && missed&(1<<i) != 0 {
+		chain := a.genesis.ChainByID(p.Legs[i].ChainID)
+		if chain >= 0 && missed&(1<<i) != 0 && !a.wasStatedInOutage(chain, &p.Legs[i]) {
 			rest = a.Transit.Chains[chain].Cover(a.Ledger, rest)
 		}
 	}

@@ -1,7 +1,6 @@
 package rules_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -10,7 +9,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestAReceiptThatAnOverrideHasLostIsJudgedRightlyLongAfterItsDeadline(t *testing.T) {
@@ -79,23 +77,4 @@ func TestAReceiptWhoseNumberTheRecordHasNotReachedDoesNotLapse(t *testing.T) {
 		g.EndBlock(g.ClaimOf(kept), g.ClaimOf(broken))
 	}
 	wantPaid(t, g, 2)
-}
-
-func TestASuretyRepaysNoLegThatWasLostWithTheSequencers(t *testing.T) {
-	knownbug.Expect(t, 1508, func() error {
-		g := publicGame(t)
-		transfer := g.TransferOf(rulestest.Quay, 0, 300)
-		g.EndBlock(g.DepositOf(record.DepositSurety, 300, transfer, &record.ChainTerms{Name: "ferrow"}))
-		g.SealTransfer(rulestest.Quay, transfer)
-		g.AddStatement(g.Promise(10, 5, g.Leg(ferrow, 1, 0, 1)))
-		g.EndBlock()
-		g.Seal(ferrow)
-		g.EndBlock()
-		g.Body.First += 1000
-		g.EndBlock()
-		if left := g.Transit.Chains[ferrow].Surety.Amount.Uint64(); left != 300 {
-			return fmt.Errorf("the surety has %d of 300 wei", left)
-		}
-		return nil
-	})
 }

@@ -49,6 +49,15 @@ type statedSpan struct {
 	FollowsSkip bool
 }
 
+// spanOf returns the first span that ends after a leg's position, or nil.
+func (s *statedPositions) spanOf(leg *promise.Leg) *statedSpan {
+	place := protocol.Cursor{Block: leg.BlockNumber, Next: leg.Position}
+	if i := slices.IndexFunc(s.Spans, func(s statedSpan) bool { return place.Compare(s.End) < 0 }); i >= 0 {
+		return &s.Spans[i]
+	}
+	return nil
+}
+
 // A paidSplit is the payment that a valid report earns.
 type paidSplit struct {
 	ID      common.Hash // stands for the bundle and the leg's sender
@@ -208,15 +217,15 @@ type passingStatements struct {
 // statementsPassing returns the statements that passed a leg's position.
 func (e *evidence) statementsPassing(a *record.Action, leg *boundLeg) (passing passingStatements, err error) {
 	stated, place := &e.Splits.Chains[leg.chain], protocol.Cursor{Block: leg.BlockNumber, Next: leg.Position}
-	i := slices.IndexFunc(stated.Spans, func(s statedSpan) bool { return place.Compare(s.End) < 0 })
+	span := stated.spanOf(&leg.Leg)
 	switch {
-	case place.Compare(stated.From) < 0, i >= 0 && stated.Spans[i].Height+e.lookback < e.now:
+	case place.Compare(stated.From) < 0, span != nil && span.Height+e.lookback < e.now:
 		return e.excerptPassing(a, leg)
-	case i < 0:
+	case span == nil:
 		return passing, refusal.NoSplit.Because("no statement has reached that position yet; report again " +
 			"once a later promise on that chain is in the record")
 	}
-	span, block := stated.Spans[i], e.block
+	block := e.block
 	if block == nil || block.Number != span.Height {
 		if block, err = e.history.Block(span.Height); err != nil {
 			e.err = cmp.Or(e.err, err)

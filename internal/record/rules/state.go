@@ -10,6 +10,7 @@
 //   - cashbook.go writes the money part of the State as pages, and paid.go lists what has been paid.
 //   - splits.go judges the reports of split bundles, in step 3, and lostsplits.go those across an override.
 //   - skips.go keeps the receipts claimable that an override has lost, and late.go judges claims beyond every window.
+//   - outages.go spares the sureties the penalties of the sequencers' outages.
 //   - evidence.go looks legs and statements up in the record, for steps 3 and 4 and for queries.
 //   - successor.go judges a predecessor's receipts, by the inheritance that bequeath.go makes; see docs/recovery.md.
 //
@@ -53,7 +54,7 @@ func maxDeadlineLead(g *genesis.Genesis) uint64 {
 	// rules.
 	const slackSlots = 7
 	const slots = genesis.MaxBlocksAhead + slackSlots
-	untilSeal := uint64((slots*g.SlotMs + g.SettlementBlockMs - 1) / g.SettlementBlockMs) // rounded up
+	untilSeal := blocksIn(g, slots*g.SlotMs)
 	// One grace period follows the seal. A second one allows for a sequencer whose settlement status is stale.
 	return 2*g.GraceBlocks + untilSeal
 }
@@ -69,7 +70,7 @@ func retiredKeyLead(g *genesis.Genesis) uint64 {
 		slackMs     = 30_000
 		totalMs     = listAgeMs + fastClockMs + toleranceMs + slackMs // The sum, 120 s, is part of the rules.
 	)
-	return maxDeadlineLead(g) + uint64((totalMs+g.SettlementBlockMs-1)/g.SettlementBlockMs) // rounded up
+	return maxDeadlineLead(g) + blocksIn(g, totalMs)
 }
 
 // LookbackBlocks returns how many settlement blocks the rules may look back: the "lookback" of "The rules".
@@ -136,6 +137,8 @@ type savedState struct {
 	LastPage page.ID `rlp:"optional"`
 	// Tree is nil until a block has begun under release 6.
 	Tree *record.Tree `rlp:"optional,nil"`
+	// Outages is nil until a chain has a surety under release 6.
+	Outages *outageState `rlp:"optional,nil"`
 }
 
 // A Tally counts promises since the genesis.

@@ -3,6 +3,7 @@ package rulestest
 
 import (
 	"crypto/ecdsa"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,7 +85,9 @@ type Game struct {
 	Headers  []protocol.Header // the header of each chain's last block
 	Blocks   []*record.Block
 	Verdicts []*record.BlockVerdicts
-	Pages    []*page.Page
+	// SequencersAreAway keeps EndBlock from writing, as settlement does for a surety, that they have seen the last block.
+	SequencersAreAway bool
+	Pages             []*page.Page
 }
 
 // NewGame returns a Game at block 0, which stores its blocks in dir.
@@ -187,6 +190,11 @@ func (g *Game) EndBlock(actions ...*record.Action) *record.BlockVerdicts {
 	g.T.Helper()
 	for _, a := range actions {
 		g.Body.Actions = append(g.Body.Actions, a.Encode())
+	}
+	// The removal of a closed chain waits for the same action, which a test must then write itself.
+	isLeaving := func(c genesis.Chain) bool { return c.IsLeaving() }
+	if g.Outages != nil && !g.SequencersAreAway && !slices.ContainsFunc(g.Rules().Chains, isLeaving) {
+		g.Body.Actions = append(g.Body.Actions, record.Complete(g.Height))
 	}
 	b, err := record.BuildBlock(g.Height+1, (g.Height+1)*1000, g.Hash, &g.Body)
 	Must(g.T, err)

@@ -31,6 +31,10 @@ type money struct {
 	guaranteed *node
 	guarantor  common.Address
 	pledgedAt  moment
+	// pledgedBy is a settlement block that has the surety.
+	pledgedBy uint64
+	// startedAt is when startPayouts began, by which time the latest release was in force.
+	startedAt moment
 	// sponsors have each been paid newcomerEther, and have passed that on to a user on the added chain.
 	sponsors []common.Address
 	// returned has what each holder had on a public chain when it left, and returnedPayouts what payouts' recipients had.
@@ -52,11 +56,18 @@ type order struct {
 // startPayouts has every user, and the payee, pay out whatever they are paid, until the users stop.
 func (w *world) startPayouts() {
 	m := &w.money
+	m.startedAt = w.now()
 	m.payee = crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("payee")))
 	if w.script.keepsRecord && anyOf(true, false) {
 		m.guaranteed = anyOf(w.of(config.ChainRole)...)
 		m.guarantor = w.orderDeposit(suretyEther, "--surety", m.guaranteed.Name)
 		m.pledgedAt = w.now()
+		member := w.of(config.Settlement)[0]
+		w.insist(nothingLost, member, "its latest block", func() error {
+			_, err := w.readers.settlementBlock(member, "latest")
+			return err
+		})
+		m.pledgedBy = w.readers.height
 	}
 	m.hidden = w.claimHidden(0, crypto.PubkeyToAddress(m.payee.PublicKey), genesis.Ether(1))
 	for _, key := range w.payers() {
@@ -72,15 +83,20 @@ func (w *world) startPayouts() {
 	}
 }
 
+// signHidden returns a receipt for a promise that no sequencer has made.
+func (w *world) signHidden(p promise.Promise) *promise.Receipt {
+	hidden := &promise.Receipt{Promise: p, Batch: promise.Batch{Epoch: 1, FirstSequence: p.Sequence, Count: 1, Root: p.Hash()}}
+	hidden.Signature = must(w.Genesis.Domain().Sign(hidden.Batch, must(w.SigningKey(w.of(config.Sequencer)[0].Name))))
+	return hidden
+}
+
 // claimHidden signs a promise that is broken and in no statement, and claims its penalty.
 func (w *world) claimHidden(index promise.Sequence, beneficiary common.Address, penalty *uint256.Int) *promise.Receipt {
 	p := promise.Promise{
 		Sequence: 1<<61 + index, Beneficiary: beneficiary, Penalty: *penalty,
 		Deadline: w.readers.height, Legs: []promise.Leg{{ChainID: w.Genesis.Chains[0].ChainID, Position: promise.Position(index)}},
 	}
-	hidden := &promise.Receipt{Promise: p, Batch: promise.Batch{Epoch: 1, FirstSequence: p.Sequence, Count: 1, Root: p.Hash()}}
-	hidden.Signature = must(w.Genesis.Domain().Sign(hidden.Batch, must(w.SigningKey(w.of(config.Sequencer)[0].Name))))
-	member := w.of(config.Settlement)[0]
+	hidden, member := w.signHidden(p), w.of(config.Settlement)[0]
 	w.insist(rightVerdict, member, "a claim", func() error { return call(member.URL(), nil, "keelhaul_claim", hidden) })
 	return hidden
 }

@@ -99,16 +99,24 @@ func (w *world) judgeTransit(final *outcome) *big.Int {
 }
 
 // judgeSurety checks that a surety has repaid the penalties of its chain's misses and no others, and returns their sum.
-// A promise that the operator has hidden or lost is not the chain's miss.
+// A promise that the operator has hidden or lost is not the chain's miss, nor is one from an outage of the sequencers.
 func (w *world) judgeSurety(final *outcome, left *big.Int) *big.Int {
 	repaid := new(big.Int).Sub(genesis.Ether(suretyEther).ToBig(), left)
 	repaid.Sub(repaid, w.awarded(w.money.guarantor)) // That is what came back, if the chain has left.
-	least, most := new(big.Int), new(big.Int)
+	least, most, blocks := new(big.Int), new(big.Int), w.readLiveness()
+	if last := uint64(len(blocks) - 1); blocks[last].heard <= w.money.pledgedBy {
+		w.judge.violate(conservation, "up to block %d, the record has no sign of the sequencers since the surety came", last)
+	}
 	for _, p := range final.promises {
 		isOnChain := func(i hexutil.Uint) bool { return p.Legs[i].ChainID == w.money.guaranteed.chainID() }
 		if p.isPublished && slices.ContainsFunc(p.verdict.MissedLegs, isOnChain) {
+			heard, isOutage := w.outageAt(p, blocks)
+			if isOutage && heard >= w.money.pledgedBy { // Before that, nobody was listening for them.
+				w.judge.counts["penalties that an outage has spared a surety"]++
+				continue
+			}
 			most.Add(most, p.Penalty.ToBig())
-			if p.request.sent > w.money.pledgedAt {
+			if p.request.sent > w.money.pledgedAt && !isOutage {
 				least.Add(least, p.Penalty.ToBig())
 			}
 		}

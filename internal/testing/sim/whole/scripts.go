@@ -85,6 +85,7 @@ func (w *world) play() {
 	w.judgeWaits(final)
 	w.judgeMisses(final)
 	w.resendLate(final)
+	w.claimLate(final)
 	w.tellOutcome(final)
 }
 

@@ -1,0 +1,58 @@
+package whole
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A liveness is what one settlement block says of the sequencers.
+type liveness struct {
+	// next is the sequence number after its statements, and heard the highest height of any "complete" so far.
+	next  promise.Sequence
+	heard uint64
+}
+
+// readLiveness returns the liveness of each settlement block, by its number.
+func (w *world) readLiveness() []liveness {
+	blocks, member := []liveness{{}}, w.of(config.Settlement)[0]
+	for number := hexutil.Uint64(1); uint64(number) <= w.readers.height; number++ {
+		var block struct {
+			FirstSequence, StatementCount hexutil.Uint64
+			Items                         []struct{ Bytes hexutil.Bytes }
+		}
+		w.insist(nothingLost, member, fmt.Sprintf("the actions of settlement block %d", number), func() error {
+			return call(member.URL(), &block, "keelhaul_getSettlementBlock", number, map[string]any{"list": "actions"})
+		})
+		l := liveness{promise.Sequence(block.FirstSequence + block.StatementCount), blocks[number-1].heard}
+		for _, action := range block.Items {
+			if height, isComplete := bytes.CutPrefix(action.Bytes, []byte("complete")); isComplete {
+				l.heard = max(l.heard, binary.BigEndian.Uint64(height))
+			}
+		}
+		blocks = append(blocks, l)
+	}
+	return blocks
+}
+
+// outageAt returns the last block that the sequencers had seen, if by a promise's verdict the record showed an outage of theirs
+// around its statement. It follows "Sureties" in docs/money.md.
+func (w *world) outageAt(p *judgedPromise, blocks []liveness) (heard uint64, isOutage bool) {
+	blocksIn := func(ms int64) uint64 { return uint64((ms-1)/w.Genesis.SettlementBlockMs + 1) }
+	stated := uint64(0)
+	for int(stated) < len(blocks) && blocks[stated].next <= p.Sequence {
+		stated++
+	}
+	for n := stated - 1; n <= max(stated, uint64(*p.verdict.SettlementBlock)) && int(n) < len(blocks); n++ {
+		heard = blocks[n].heard
+		if n-min(n, heard) > max(3, blocksIn(3000)) && stated+blocksIn(1000) > heard {
+			return heard, true
+		}
+	}
+	return 0, false
+}
