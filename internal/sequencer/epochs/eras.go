@@ -23,7 +23,7 @@ type Replica interface {
 	Trust() raftlog.Trust
 }
 
-// An View is what a replica knows of settlement's protocol.Eras, and wants changed in them.
+// A View is what a replica knows of settlement's protocol.Eras, and wants changed in them.
 type View struct {
 	replica Replica
 	book    *book.View

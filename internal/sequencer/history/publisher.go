@@ -25,7 +25,7 @@ const (
 	maxReleaseLag = 100 * time.Millisecond
 )
 
-// A Release lets a replica sign the promises of an archive, up to but not including next.
+// A Release lets a replica sign the promises of an archive, up to but not including Next.
 type Release struct {
 	Archive *admission.Archive
 	Fence   promise.Sequence // as in admission.Book
@@ -33,7 +33,7 @@ type Release struct {
 	Basis   protocol.Basis
 }
 
-// A Readers is a host that serves the stream of signed promises.
+// Readers are those of the stream of signed promises, which a Streamer serves.
 type Readers interface {
 	HasReaders() bool
 	Publish(Release)

@@ -25,7 +25,7 @@ type Check struct {
 }
 
 // DeferredCheck returns a check that has not begun, because a follower may do it (order/sharedchecks.go). Otherwise the
-// Sequencer calls start, which must not block.
+// leader begins it with Start, which calls start. That must not block.
 func DeferredCheck(start func(*Check)) *Check {
 	check := new(Check)
 	check.start = func() { start(check) }
@@ -56,7 +56,7 @@ const (
 	CheckFailed
 )
 
-// End gives a check its result. It reports whether the Sequencer waits for that, and so needs a Flush.
+// End gives a check its result. It reports whether the event loop waits for that, and so needs a Flush.
 func (c *Check) End(hasPassed bool) (isAwaited bool) {
 	if hasPassed {
 		return c.state.Swap(CheckPassed) == CheckAwaited

@@ -19,7 +19,7 @@ type Replica interface {
 	Timing() raftlog.Timing
 }
 
-// An Meter measures the sequencer's part of what this replica could deliver as the leader: the gateways that it
+// A Meter measures the sequencer's part of what this replica could deliver as the leader: the gateways that it
 // reaches (reach.go), and the processor time that it can have (processors.go). Package raftlog judges the leader by it.
 type Meter struct {
 	replica Replica

@@ -112,6 +112,7 @@ type wantedCheck struct {
 	check   *intake.Check // nil until the entry has come
 }
 
+// HandleWantCheck takes on the check of an entry, unless too many are under way.
 func (a *Assistant) HandleWantCheck(now time.Time, leader string, m *protocol.WantCheck) {
 	if len(a.checks) < maxWantedChecks {
 		a.checks = append(a.checks, wantedCheck{at: raftlog.EntryID{Index: m.Index, Term: m.Term}, leader: leader, askedAt: now})

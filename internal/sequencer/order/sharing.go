@@ -84,6 +84,7 @@ func NewAssistant(keeper *Keeper, sender protocol.Sender) *Assistant {
 	return &Assistant{keeper: keeper, sender: sender}
 }
 
+// HandleConfirmed keeps the leader's word that an entry may be decided.
 func (a *Assistant) HandleConfirmed(m *protocol.Confirmed) {
 	kept := a.confirmed[max(0, len(a.confirmed)+1-maxConfirmed):]
 	a.confirmed = append(kept, raftlog.EntryID{Index: m.Index, Term: m.Term})
