@@ -101,7 +101,7 @@ lane-overload:
 FEW_CORES = GOMAXPROCS=$(shell echo $$(( $(CORES) < 8 ? $(CORES) : 8 )))
 SLOWEST_UNITS = sequencer recovery gateway settlement sequencer/admission record/rules platform/config platform/disk
 lane-units:
-	$(FEW_CORES) $(GO_TEST) -race -p $$(( ($(CORES) + 6) / 7 )) $(SLOWEST_UNITS:%=./internal/%) \
+	$(FEW_CORES) $(GO_TEST) -race -p $$(( ($(CORES) + 6) / 7 )) $(wildcard $(SLOWEST_UNITS:%=./internal/%)) \
 		$$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)|/$(MODEL)')
 
 # The gateway's model of overload is built only without the race detector.
