@@ -57,6 +57,9 @@ A few terms recur:
 - [cashbook.md](cashbook.md): No disk holds a payout without the ledger that made it, so a recovery never guesses.
 - [money.md](money.md): Payouts go through a queue that headers count, fees are split evenly, and a surety stops farming.
 - [limits-at-the-call.md](limits-at-the-call.md): Clients fix a request's blocks and expiry when they are called.
+- [named-blocks.md](named-blocks.md): Every request of the clients has a first and a last block, which outlasts its call.
+- [cancel-and-replace.md](cancel-and-replace.md): The clients sign anew with the same nonces, and report what final blocks have.
+- [behind-proxies.md](behind-proxies.md): Clients work behind proxies, and errors quote only a URL's origin.
 - [limits-by-any-clock.md](limits-by-any-clock.md): Any clock can refuse an expiry, a first block dates a request, and
   `maxBlocksAhead` keeps 300 ms for its way.
 - [replacing-by-nonce.md](replacing-by-nonce.md): A higher fee for the same nonce goes ahead of a waiting request, and evicts nothing.

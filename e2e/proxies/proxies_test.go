@@ -24,6 +24,8 @@ func TestMain(m *testing.M) { harness.Main(m) }
 // unlisted keeps the clients from failing over to the gateways' own addresses.
 func unlisted(tuning *config.Tuning) { tuning.ListGateways = false }
 
+// TestEverythingWorksBehindProxies runs all of them on each route to one gateway.
+// Guarantees: G43, G47.
 func TestEverythingWorksBehindProxies(t *testing.T) {
 	t.Parallel()
 	find(t, "nginx")

@@ -81,6 +81,8 @@ func restingBlocks(t *testing.T, c *client.Client) []client.BlockRange {
 
 // TestAtMostOneOfARequestAndItsReplacementLands cancels and replaces requests that wait, that are promised, that race
 // through a failover, and whose promise has broken. The outcome must agree with the payee's balances.
+//
+// Guarantees: G10.
 func TestAtMostOneOfARequestAndItsReplacementLands(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{Genesis: shortGrace})

@@ -1,9 +1,7 @@
 # 277. Over its rate limit, ethers says `rate_limited` of a payment that is made
 
-- **State:** partly fixed
+- **State:** limit
 - **Found by:** an independent tester
-- **Kind:** wrong answer
-- **Known issue:** Over its rate limit, ethers can report a failure for a payment that is made (G43).
 - **How it showed:** `broadcastTransaction` threw `rate_limited`, though the transaction was promised and landed.
 - **Cause:** Bug 248 by another path. At the edge of the limit, `eth_blockNumber` or `eth_chainId` was refused, and the
   send in the next message passed.
@@ -26,7 +24,7 @@
 - **Test:** `TestTheRateLimitRefusesASendBeforeTheReadsThatGoWithIt` and
   `TestALargeBatchLeavesRoomForTheReadsThatGoWithASend`, which fail without the fix. The tester's script now passes.
   `TestASendAtOneGatewayIsNotDeniedByTheRateLimitOfAnother` is expected to fail.
-- **Limit:** ethers reports the error of an `eth_blockNumber` as that of the transaction that it was sent with. If
+- **Limit:** The rest lies in ethers, which reports the error of an `eth_blockNumber` as that of the transaction that it was sent with. If
   a proxy spreads a wallet's calls over gateways on connections that carry a flood,
   or the wallet floods one with that call, `rate_limited` can thus be
   thrown for a payment that is made. Send the same signed transaction again, not a new one.

@@ -298,7 +298,7 @@ The command removes the last three from a bug that is no longer open.
 | 274 | [One flipped bit in a block's length still makes `replay` and `archive` stop early without an error](274-one-bit-still-shortens-replay.md) | fixed |
 | 275 | [`keelhaul archive` says "up to date" although an older file of the archive is cut short or missing](275-archive-misses-damaged-files.md) | fixed |
 | 276 | [`keelhaul up` kills a gateway that is still answering its last calls](276-up-kills-draining-gateway.md) | fixed |
-| 277 | [Over its rate limit, ethers says `rate_limited` of a payment that is made](277-ethers-rate-limited-but-paid.md) | partly fixed |
+| 277 | [Over its rate limit, ethers says `rate_limited` of a payment that is made](277-ethers-rate-limited-but-paid.md) | limit |
 | 278 | [After its clock is set back, a gateway that had restarted eight times has its node tokens refused](278-gateway-locked-out-after-clock-correction.md) | fixed |
 | 279 | [A chain that restarts near a deadline seals at once, without asking the sequencers for its legs](279-late-start-seals-before-asking.md) | fixed |
 | 280 | [Restarted sequencers wait for a long dead chain, if they had restarted once soon after it died](280-restart-waits-for-long-dead-chain.md) | fixed |
@@ -351,7 +351,7 @@ The command removes the last three from a bug that is no longer open.
 | 327 | [After a stolen key has slashed the bond, the runbook's key change waits five minutes for each key, and fails](327-key-change-hangs-after-slash.md) | fixed |
 | 328 | [The TypeScript SDK drops the API key in a transport's header](328-sdk-drops-transport-headers.md) | fixed |
 | 329 | [A repeat with a higher `minPenalty` gets an error that explains nothing](329-repeat-with-higher-min-penalty.md) | fixed |
-| 330 | [If a chain fails at the wrong instant, ethers' `wait()` ends the whole process](330-ethers-wait-unhandled-rejection.md) | partly fixed |
+| 330 | [If a chain fails at the wrong instant, ethers' `wait()` ends the whole process](330-ethers-wait-unhandled-rejection.md) | limit |
 | 331 | [A member's disk of a lost history is elected if another member restarts too, and overwrites final blocks](331-lost-history-wins-after-a-restart.md) | fixed |
 | 332 | [`status` is green although the two followers cannot reach each other](332-status-misses-cut-between-followers.md) | fixed |
 | 333 | [A `--testing` network that is opened to the public as the runbook says can be stopped by anyone](333-opened-test-network-keeps-fault-switch.md) | fixed |
@@ -773,7 +773,7 @@ The command removes the last three from a bug that is no longer open.
 | 1568 | [A receipt could not be fetched again while its signer was down](1568-receipt-needs-its-signer.md) | fixed |
 | 1569 | [A successor forgot pauses and `finish-upgrade`](1569-successor-forgets-pauses-and-the-release.md) | fixed |
 | 1570 | [`pending` ignored promises on an EVM chain, and cannot always be spent on a slow one](1570-pending-credit-on-a-slow-chain.md) | partly fixed |
-| 1573 | [An offline check accepts a key that was retired after its list of signers was saved](1573-offline-checks-trust-an-old-list.md) | partly fixed |
+| 1573 | [An offline check accepts a key that was retired after its list of signers was saved](1573-offline-checks-trust-an-old-list.md) | limit |
 | 1574 | [`memory_mib` does not bound what clients hold](1574-memorymib-does-not-bound-what-clients-hold.md) | fixed |
 | 1575 | [A call gets `exposure_limit` in a batch, and a receipt alone](1575-a-batch-has-another-default-penalty.md) | fixed |
 | 1576 | [A long split of a chain with a standby breaks promises](1576-split-chain-breaks-promises.md) | partly fixed |
@@ -1003,6 +1003,15 @@ The command removes the last three from a bug that is no longer open.
 | 2201 | [A second successor left an undone promise of the first network unpaid](2201-second-successor-leaves-an-undone-promise-unpaid.md) | fixed |
 | 2202 | [A recovery took open legs that spent what a damaged block had paid](2202-open-legs-behind-damage-overspend.md) | fixed |
 | 2240 | [A wrong waiver forks the record](2240-wrong-waiver-forks-the-record.md) | limit |
+| 2260 | [The SDK rejects valid receipts if a program defines `BigInt.prototype.toJSON`](2260-tojson-of-bigint-breaks-the-sdk.md) | fixed |
+| 2261 | [A quote for a penalty above the cap names a wrong limit](2261-quote-names-a-wrong-limit.md) | fixed |
+| 2262 | [An error quotes the password of a URL](2262-errors-quote-a-urls-password.md) | fixed |
+| 2263 | [The Go client fails under a proxy's path prefix](2263-go-client-fails-under-a-prefix.md) | fixed |
+| 2264 | [The Go client ignores `HTTP_PROXY`](2264-go-client-ignores-http-proxy.md) | fixed |
+| 2265 | [The SDK reaches no gateway whose URL has a password](2265-sdk-fails-with-a-password-in-the-url.md) | fixed |
+| 2266 | [The SDK ignores the hooks of viem's transport](2266-sdk-ignores-viems-hooks.md) | fixed |
+| 2267 | [`follow record` drops the password of its URL](2267-follow-record-drops-the-password.md) | fixed |
+| 2268 | [The dashboard is not found under a proxy's prefix](2268-dashboard-loses-a-proxys-prefix.md) | fixed |
 | 2280 | [A quiet subscription was cut behind a proxy](2280-a-quiet-subscription-dies-behind-a-proxy.md) | fixed |
 | 2281 | [An estimate without a block ignored its sender's promised call](2281-the-default-estimate-was-not-pending.md) | fixed |
 | 2320 | [A pause that was ordered while settlement was down had no note](2320-an-unconfirmed-pause-has-no-note.md) | fixed |

@@ -33,7 +33,7 @@ export type PromiseRow = {
   settlementBlock: bigint
   promise: Statement
   /** The status at the end of the period. */
-  status: 'unknown' | 'pending' | 'honored' | 'broken'
+  status: 'pending' | 'honored' | 'broken'
   judgedMs?: bigint
 }
 
