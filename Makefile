@@ -82,7 +82,7 @@ lane-whole:
 # The race detector makes the model's search and the simulation of the cores ten times slower. Only the book starts
 # goroutines there, so a few seeds get the detector.
 lane-cores:
-	$(GO_TEST) ./$(SIMULATION) ./$(MODEL)
+	$(GO_TEST) ./$(SIMULATION) ./$(MODEL)/...
 
 lane-shared-work:
 	$(GO_TEST) -race ./$(SIMULATION) -run TestSharedWork -seeds 8

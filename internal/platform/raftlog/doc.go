@@ -18,7 +18,8 @@
 // # Packages and files
 //
 // Three packages know nothing of a Replica, or of each other. Package storage has the entries' format, the log in memory
-// and the files. Package voting says whose vote counts. Package leadership says when to campaign and to make way.
+// and the files. Package voting says whose vote counts, and the packages in model search its states.
+// Package leadership says when to campaign and to make way.
 //
 // A state machine steers elections with one [Advice]. It reads [Position], [Trust], [Timing] and [Contact] as values.
 //

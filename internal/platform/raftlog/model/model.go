@@ -13,9 +13,13 @@
 package model
 
 import (
+	"errors"
 	"fmt"
+	"hash/maphash"
 	"math/bits"
 	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/model/explore"
 )
 
 const (
@@ -55,6 +59,8 @@ type Model struct {
 	// Terms is the highest term, and Entries the longest log. Restarts and Changes are counted over all replicas.
 	Terms, Entries, Restarts, Changes uint8
 	Flaw                              Flaw
+	// HasAnchors makes a replica that restarts on its own disk voting.Intact. Package restart shows how it can tell.
+	HasAnchors bool
 }
 
 type entry struct {
@@ -103,6 +109,7 @@ type replica struct {
 	term      uint8
 	hasVoted  bool
 	isSuspect bool
+	isIntact  bool // isIntact is set only with isSuspect.
 	office
 }
 
@@ -112,8 +119,8 @@ type office struct {
 	// restarted holds the replicas whose restart has not been noticed.
 	restarted set
 	// consents holds the voters that have granted their votes, and the others that have been heard and do not object.
-	// trustedVotes holds those of them that were trusted.
-	consents, trustedVotes set
+	// trustedVotes holds those of them that were trusted, and intactVotes those that were intact.
+	consents, trustedVotes, intactVotes set
 
 	author uint8
 	// cleared holds the suspect replicas to which a leader may replicate.
@@ -167,32 +174,48 @@ func (m *Model) initial() (s state) {
 	return s
 }
 
-// A step is one thing that replica a does, alone or with replica b, or with the number n.
-type step struct {
-	name string
-	do   func(m *Model, s *state, a, b int, n uint8) (isPossible bool)
-	a, b int
-	n    uint8
+// Check visits every state of the model, and returns how many there are. If one of them breaks a promise, the error has a
+// shortest way to it. States are told apart by a hash of 64 bits.
+func (m *Model) Check() (states int, err error) {
+	seed := maphash.MakeSeed()
+	graph := explore.Model[state]{
+		Initial: m.initial(), Steps: m.steps(),
+		Hash: func(s *state) uint64 { return maphash.Comparable(seed, *s) },
+		Check: func(s *state) error {
+			if s.violation != 0 {
+				return errors.New(s.violation.String())
+			}
+			return nil
+		},
+	}
+	return graph.Search()
 }
 
-func (s step) String() string { return fmt.Sprintf("%s(%d, %d, %d)", s.name, s.a, s.b, s.n) }
-
-// steps returns every step that may be possible in some state.
-func (m *Model) steps() (all []step) {
+// steps returns every step that may be possible in some state. A step is one thing that replica a does, alone or with
+// replica b, or with the number n.
+func (m *Model) steps() (all []explore.Step[state]) {
+	add := func(name string, do func(s *state, a, b int, n uint8) bool, a, b int, n uint8) {
+		all = append(all, explore.Step[state]{
+			Name: fmt.Sprintf("%s(%d, %d, %d)", name, a, b, n),
+			Do:   func(s *state, _ *explore.Choices) bool { return do(s, a, b, n) },
+		})
+	}
 	for a := range m.Replicas {
-		all = append(all, step{"campaign", (*Model).campaign, a, a, 0}, step{"propose", (*Model).propose, a, a, 0},
-			step{"restart", (*Model).restart, a, a, 0})
+		add("campaign", m.campaign, a, a, 0)
+		add("propose", m.propose, a, a, 0)
+		add("restart", m.restart, a, a, 0)
 		for n := range m.Entries + 1 {
-			all = append(all, step{"restartOnOldDisk", (*Model).restartOnOldDisk, a, a, n})
+			add("restartOnOldDisk", m.restartOnOldDisk, a, a, n)
 		}
 		for b := range m.Replicas {
 			if b == a {
 				continue
 			}
-			all = append(all, step{"notice", (*Model).notice, a, b, 0}, step{"ask", (*Model).ask, a, b, 0},
-				step{"change", (*Model).change, a, b, 0})
+			add("notice", m.notice, a, b, 0)
+			add("ask", m.ask, a, b, 0)
+			add("change", m.change, a, b, 0)
 			for n := range m.Entries {
-				all = append(all, step{"replicate", (*Model).replicate, a, b, n + 1})
+				add("replicate", m.replicate, a, b, n+1)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package model
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 )
 
@@ -40,6 +41,12 @@ func TestTheProtocolIsSafeInEveryState(t *testing.T) {
 			Model{Replicas: 5, Founders: 3, Terms: 1, Entries: 4, Restarts: 1, Changes: 2},
 			Model{Replicas: 5, Founders: 4, Terms: 2, Entries: 2, Restarts: 1, Changes: 1},
 		)
+	}
+	for _, m := range models {
+		m.HasAnchors = true
+		if m.Restarts > 1 || (m.Restarts > 0 && *deep) {
+			models = append(slices.Clip(models), m)
+		}
 	}
 	for _, m := range models {
 		m.Flaw = None

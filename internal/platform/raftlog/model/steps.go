@@ -10,6 +10,9 @@ func (m *Model) campaign(s *state, a, _ int, _ uint8) bool {
 	}
 	r.reach(r.term + 1)
 	r.role, r.hasVoted, r.consents, r.trustedVotes = candidate, true, only(a), only(a)
+	if r.isIntact {
+		r.intactVotes = only(a)
+	}
 	m.countVotes(s, a)
 	return true
 }
@@ -25,7 +28,7 @@ func (m *Model) ask(s *state, a, b int, _ uint8) bool {
 	case !isVoter && asked.last().voters.has(b) && asked.isBetterThan(&r.log) && m.Flaw != IgnoresLaterList:
 		return false
 	case !isVoter && (asked.term < r.term || m.Flaw == IgnoresLearnersTerms):
-	case !isVoter || asked.term > r.term || voting.MayHaveWon(standing(!r.isSuspect), uint64(r.term), uint64(asked.term)):
+	case !isVoter || asked.term > r.term || voting.MayHaveWon(standing(!r.isSuspect, r.isIntact), uint64(r.term), uint64(asked.term)):
 		r.reach(asked.term)
 		return true
 	default:
@@ -36,6 +39,8 @@ func (m *Model) ask(s *state, a, b int, _ uint8) bool {
 		asked.hasVoted = true
 		if !asked.isSuspect {
 			r.trustedVotes |= only(b)
+		} else if asked.isIntact {
+			r.intactVotes |= only(b)
 		}
 	}
 	r.consents |= only(b)
@@ -43,9 +48,12 @@ func (m *Model) ask(s *state, a, b int, _ uint8) bool {
 	return true
 }
 
-func standing(isTrusted bool) voting.Standing {
-	if isTrusted {
+func standing(isTrusted, isIntact bool) voting.Standing {
+	switch {
+	case isTrusted:
 		return voting.Trusted
+	case isIntact:
+		return voting.Intact
 	}
 	return voting.Suspect
 }
@@ -61,23 +69,28 @@ func (m *Model) countVotes(s *state, a int) {
 	for id := range m.Replicas {
 		if (list.voters | configured).has(id) {
 			all = append(all, voting.Participant{
-				IsVoter: list.voters.has(id), Standing: standing(r.trustedVotes.has(id)), Consents: (r.consents | r.trustedVotes).has(id),
+				IsVoter: list.voters.has(id), Consents: (r.consents | r.trustedVotes).has(id),
+				Standing: standing(r.trustedVotes.has(id) && (id != a || !r.isSuspect), r.intactVotes.has(id)),
 			})
 		}
 	}
 	if !r.consents.has(a) { // The candidate has noticed a restart, so this round cannot be unanimous.
 		all = append(all, voting.Participant{})
 	}
-	outcome := voting.Decide(voting.Election{Candidate: standing(!r.isSuspect), Participants: all})
+	outcome := voting.Decide(voting.Election{Candidate: standing(!r.isSuspect, r.isIntact), Participants: all})
 	if outcome == voting.Open || r.length == m.Entries {
 		return
 	}
 	if r.term >= s.committedIn && !r.holds(&s.committed, s.committed.length) {
 		s.violation = leaderLacksEntry
 	}
+	intactVotes := r.intactVotes
 	r.office = office{role: leader, restarted: r.restarted, author: s.restarts*maxReplicas + uint8(a)}
-	if outcome == voting.WonUnanimously {
+	switch outcome {
+	case voting.WonUnanimously:
 		r.cleared = list.voters
+	case voting.WonByIntact:
+		r.cleared = intactVotes
 	}
 	m.propose(s, a, a, 0)
 }
@@ -148,6 +161,7 @@ func (r *replica) checkTrust(id int, commit uint8) {
 	for _, e := range r.entries[:commit+1] {
 		r.isSuspect = r.isSuspect && !e.barrierFor.has(id)
 	}
+	r.isIntact = r.isIntact && r.isSuspect
 }
 
 // commit makes a leader commit what a majority of some voters has acknowledged in its term.
@@ -189,7 +203,7 @@ func (m *Model) notice(s *state, a, b int, _ uint8) bool {
 	}
 	r.restarted &^= only(b)
 	if r.role == candidate { // Raft keeps the votes that it has been shown.
-		r.consents = 0
+		r.consents, r.intactVotes = 0, 0
 		return true
 	}
 	r.cleared &^= only(b)
@@ -206,6 +220,7 @@ func (m *Model) restart(s *state, a, _ int, _ uint8) bool {
 		return false
 	}
 	s.restarts++
+	s.replicas[a].isIntact = m.HasAnchors && (s.replicas[a].isIntact || !s.replicas[a].isSuspect)
 	s.replicas[a].office, s.replicas[a].isSuspect = office{}, m.Flaw != TrustsAtOnce
 	for id := range m.Replicas {
 		r := &s.replicas[id]
@@ -234,6 +249,6 @@ func (m *Model) restartOnOldDisk(s *state, a, _ int, length uint8) bool {
 		return false
 	}
 	r.truncate(length)
-	r.term, r.hasVoted = r.last().term, false
+	r.term, r.hasVoted, r.isSuspect, r.isIntact = r.last().term, false, true, false
 	return m.restart(s, a, a, 0)
 }

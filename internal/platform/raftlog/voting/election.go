@@ -6,12 +6,16 @@
 // only one process count under each name.
 package voting
 
-// A Standing is how far a replica's memory can be relied on.
+import "slices"
+
+// A Standing is how far a replica's memory can be relied on. A higher one counts wherever a lower one does.
 type Standing uint8
 
 const (
-	// Suspect is a replica that may have forgotten votes and acknowledgements. Every replica starts as one.
+	// Suspect is a replica that may have forgotten votes and acknowledgements.
 	Suspect Standing = iota
+	// Intact is a replica that is not yet Trusted, and whose Anchor shows that it has forgotten nothing.
+	Intact
 	// Trusted is a replica whose disk holds an entry that the others committed after its start.
 	Trusted
 )
@@ -23,6 +27,9 @@ type Participant struct {
 	Standing Standing
 	// Consents says that a voter has granted its vote, or that any other replica has been heard and does not object.
 	Consents bool
+	// OwesMore says that the anchor of a Suspect voter has named an entry which the candidate's log does not reach. That
+	// entry need not be committed. HasLostAnchor says that the voter cannot tell, since its anchor was lost or disowned.
+	OwesMore, HasLostAnchor bool
 }
 
 // An Election is one round, pre-vote or vote, of a campaign.
@@ -31,6 +38,7 @@ type Election struct {
 	// Participants has the voters, the candidate included, and all other replicas that have not been removed. If the disks
 	// of all voters have gone back, so has their list, and one of the others may have become a voter since.
 	Participants []Participant
+	Witnesses    []Witness
 	// LogInDoubt says that something outside the log fears that the candidate's log lacks committed entries.
 	LogInDoubt bool
 }
@@ -41,12 +49,17 @@ type Outcome uint8
 const (
 	// Open means that nobody has won.
 	Open Outcome = iota
-	// HeldByDoubt means that only LogInDoubt keeps the candidate from winning. It then has the best log.
+	// HeldByDoubt means that the candidate has the votes, and that only a doubt, a witness or an anchor keeps it from winning.
 	HeldByDoubt
 	// WonByTrusted is Raft's own victory: the candidate and a majority for it are trusted.
 	WonByTrusted
+	// WonByIntact means that neither the candidate nor a majority for it is Suspect, and that most witnesses agree. That
+	// majority shares a replica with every earlier one, and the replica has forgotten nothing, so Raft's own proof holds.
+	// The winner may replicate to that majority at once.
+	WonByIntact
 	// WonUnanimously means that every participant consents. Only the best surviving log wins that way, in a term above
-	// every surviving term. The winner may replicate to its voters while they are suspect.
+	// every surviving term. The winner may replicate to its voters while they are suspect. Where replicas can be Intact,
+	// its first commit must wait until all voters have all their barriers, so that each anchor has the new Holders.
 	WonUnanimously
 )
 
@@ -58,19 +71,31 @@ func Counts(candidate, voter Standing) bool { return candidate == Trusted && vot
 // Even the best log may lack committed entries. Its winner would write entries of a new term, and so make that log better
 // than a newer disk that turns up later. So a doubt holds up an election that the trusted voters could not decide.
 func Decide(e Election) Outcome {
-	isUnanimous := true
-	for _, p := range e.Participants {
-		isUnanimous = isUnanimous && p.Consents
+	isUnanimous := !slices.ContainsFunc(e.Participants, func(p Participant) bool { return !p.Consents })
+	hasMajority := func(least Standing) bool {
+		counts := func(p Participant) bool { return p.Consents && p.Standing >= least }
+		return e.Candidate >= least && isMajority(e.Participants, counts)
 	}
 	switch {
-	case isUnanimous && e.LogInDoubt && TooFewTrusted(e.Participants):
-		return HeldByDoubt
-	case isUnanimous:
+	case isUnanimous && !TooFewTrusted(e.Participants):
 		return WonUnanimously
-	case isMajority(e.Participants, func(p Participant) bool { return p.Consents && Counts(e.Candidate, p.Standing) }):
+	case hasMajority(Trusted):
 		return WonByTrusted
+	case hasMajority(Intact) && !e.LogInDoubt && mostAgree(e.Witnesses):
+		return WonByIntact
+	case isUnanimous && !e.LogInDoubt && allAgree(e.Witnesses) && !mayHaveLostCommit(e.Participants):
+		return WonUnanimously
+	case isUnanimous || hasMajority(Intact):
+		return HeldByDoubt
 	}
 	return Open
+}
+
+// mayHaveLostCommit reports whether an entry that an anchor names, and that the candidate lacks, may have been on most
+// disks.
+func mayHaveLostCommit(all []Participant) bool {
+	owesMore := func(p Participant) bool { return p.IsVoter && p.OwesMore }
+	return slices.ContainsFunc(all, owesMore) && isMajority(all, func(p Participant) bool { return p.OwesMore || p.HasLostAnchor })
 }
 
 // TooFewTrusted reports whether the trusted voters are no majority.

@@ -1,0 +1,67 @@
+package voting
+
+import "slices"
+
+// A WitnessKind says how far a Witness is believed, and whether it has a voice.
+type WitnessKind uint8
+
+const (
+	// OwnNode is any node of the operator's but an oracle. It is believed, and has no voice.
+	OwnNode WitnessKind = iota
+	// Oracle is believed, and has a voice.
+	Oracle
+	// ChainNode is believed only with a proof, and shares one voice with the other nodes of its chain.
+	ChainNode
+)
+
+// A Witness is a node that may know of committed entries. It guards against what no anchor can show: that it has gone back
+// with its disk.
+type Witness struct {
+	Kind WitnessKind
+	// Voice names the oracle or the chain.
+	Voice string
+	// HasAnswered says that the node has answered a question that was asked after every consenting voter had started, or
+	// that the operator has waived it.
+	HasAnswered bool
+	// KnowsMore says that the answer names a committed entry which the candidate's log does not reach. HasProof says that
+	// it proves that.
+	KnowsMore, HasProof bool
+}
+
+func (w Witness) objects() bool {
+	return w.HasAnswered && w.KnowsMore && (w.HasProof || w.Kind != ChainNode)
+}
+
+// agrees is false of a chain's claim without a proof, which therefore counts as silence.
+func (w Witness) agrees() bool { return w.HasAnswered && !w.KnowsMore }
+
+// VoicesNeeded returns how many voices an intact majority must hear. That is most of them, but never so many that it could
+// not do without one chain and one oracle.
+func VoicesNeeded(chains, oracles int) int {
+	all := chains + oracles
+	return min(all/2+1, all-min(chains, 1)-min(oracles, 1))
+}
+
+// mostAgree reports whether no witness objects, and enough voices agree.
+func mostAgree(witnesses []Witness) bool {
+	var voices [ChainNode + 1]int
+	agreeing := 0
+	for i, w := range witnesses {
+		sharesVoice := func(other Witness) bool { return other.Kind == w.Kind && other.Voice == w.Voice }
+		if w.objects() {
+			return false
+		}
+		if w.Kind == OwnNode || slices.ContainsFunc(witnesses[:i], sharesVoice) {
+			continue
+		}
+		voices[w.Kind]++
+		if slices.ContainsFunc(witnesses, func(other Witness) bool { return sharesVoice(other) && other.agrees() }) {
+			agreeing++
+		}
+	}
+	return agreeing >= VoicesNeeded(voices[ChainNode], voices[Oracle])
+}
+
+func allAgree(witnesses []Witness) bool {
+	return !slices.ContainsFunc(witnesses, func(w Witness) bool { return !w.agrees() })
+}
