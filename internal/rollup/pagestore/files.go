@@ -2,6 +2,8 @@ package pagestore
 
 import (
 	"bufio"
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +24,8 @@ const (
 	suffix = ".v1.page"
 	// maxPageBytes is more than a snapshot of twenty million rows takes.
 	maxPageBytes = 2 << 30
+	// maxAttestationBytes is several times what one takes with its certificate.
+	maxAttestationBytes = 4 << 10
 )
 
 // errMalformed is wrapped by the error for a file or a transfer that holds no page.
@@ -49,19 +53,38 @@ func NewSigned(a *protocol.Attestation, encoded []byte) (*Signed, error) {
 }
 
 func readSigned(in *bufio.Reader) (*Signed, error) {
-	var read Signed
-	if err := rlp.NewStream(in, maxPageBytes).Decode(&read); err != nil {
-		return nil, fmt.Errorf("%w: %w", errMalformed, err)
+	var a protocol.Attestation
+	err := rlp.NewStream(in, maxAttestationBytes).Decode(&a)
+	length, errOfLength := binary.ReadUvarint(in)
+	if err = cmp.Or(err, errOfLength); err != nil || length > maxPageBytes {
+		return nil, errors.Join(errMalformed, err)
 	}
-	return NewSigned(&read.Attestation, read.Encoded)
+	encoded, err := io.ReadAll(io.LimitReader(in, int64(length))) // A false length gets no memory.
+	if err != nil {
+		return nil, err
+	}
+	return NewSigned(&a, encoded)
 }
 
 func pathOf(dataDir string, height uint64) string {
 	return filepath.Join(dataDir, Dir, fmt.Sprintf("%020d%s", height, suffix))
 }
 
+// writeTo writes the RLP of the attestation, the length of the page, and the page.
+func (p *Signed) writeTo(w io.Writer) error {
+	attestation, err := rlp.EncodeToBytes(&p.Attestation)
+	if err != nil {
+		return err
+	}
+	_, err = w.Write(binary.AppendUvarint(attestation, uint64(len(p.Encoded))))
+	if err == nil {
+		_, err = w.Write(p.Encoded)
+	}
+	return err
+}
+
 func (p *Signed) write(fsys disk.FS, dataDir string) error {
-	return disk.WriteFileOn(fsys, pathOf(dataDir, p.id.Height), func(w io.Writer) error { return rlp.Encode(w, p) })
+	return disk.WriteFileOn(fsys, pathOf(dataDir, p.id.Height), p.writeTo)
 }
 
 // readFile returns nil if the file is missing or damaged.

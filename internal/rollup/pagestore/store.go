@@ -85,6 +85,7 @@ type Store struct {
 	isLost bool
 	// lackingSince is zero unless a page is missing. It is when booked last advanced, or when the lack began.
 	lackingSince time.Time
+	loans        map[page.ID]*loan
 	changed      chan struct{} // closed and replaced when run or booked changes
 }
 
@@ -95,7 +96,10 @@ type held struct {
 
 // New returns a Store that does nothing before Run.
 func New(c Config) *Store {
-	return &Store{Config: c, offered: make(chan *Signed, maxOffered), wake: make(chan struct{}, 1), changed: make(chan struct{})}
+	return &Store{
+		Config: c, offered: make(chan *Signed, maxOffered), wake: make(chan struct{}, 1),
+		loans: map[page.ID]*loan{}, changed: make(chan struct{}),
+	}
 }
 
 // Offer gives the Store a page that this node's rules have made. It does not block.

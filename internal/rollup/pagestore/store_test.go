@@ -141,6 +141,7 @@ func damage(t *testing.T, fsys disk.FS, height uint64) {
 	check(t, errors.Join(err, f.Close()))
 }
 
+// Guarantees: G51.
 func TestAPayoutIsBookedOnlyOnceItsPageHasCome(t *testing.T) {
 	play(t, func(t *testing.T, n *network, b *book, member *Store) {
 		chain := n.run(memfs.New(), true)
@@ -216,6 +217,7 @@ func TestWhatIsBookedSurvivesAPowerCut(t *testing.T) {
 	}
 }
 
+// Guarantees: G23.
 func TestADamagedPageIsFetchedAgain(t *testing.T) {
 	for height := uint64(1); height <= 3; height++ {
 		play(t, func(t *testing.T, n *network, b *book, member *Store) {
@@ -239,6 +241,7 @@ func TestADamagedPageIsFetchedAgain(t *testing.T) {
 	}
 }
 
+// Guarantees: G42.
 func TestSnapshotsBoundTheStore(t *testing.T) {
 	const snapshotBytes = 2 << 20
 	play(t, func(t *testing.T, n *network, b *book, member *Store) {
@@ -319,4 +322,32 @@ func TestAPageThatItsAttestationDoesNotNameIsRefused(t *testing.T) {
 	if _, err := readSigned(bufio.NewReader(io.LimitReader(bytes.NewReader(p.Encoded), 5))); err == nil {
 		t.Error("five bytes pass for a page")
 	}
+}
+
+// A stalledReader takes an attestation, notes the page that follows, and reads no more until the test ends.
+type stalledReader struct {
+	t    *testing.T
+	page *byte
+}
+
+func (r *stalledReader) Write(p []byte) (int, error) {
+	if len(p) > maxAttestationBytes {
+		r.page = &p[0]
+		<-r.t.Context().Done()
+	}
+	return len(p), nil
+}
+
+func TestStalledTransfersShareOnePageInMemory(t *testing.T) {
+	play(t, func(t *testing.T, _ *network, b *book, member *Store) {
+		b.write(member, true, 1<<20)
+		readers := []*stalledReader{{t: t}, {t: t}}
+		for _, r := range readers {
+			go member.Serve(nil, r, func(*protocol.Attestation) {})
+			synctest.Wait()
+		}
+		if readers[0].page == nil || readers[0].page != readers[1].page {
+			t.Error("each transfer has a copy of its own")
+		}
+	})
 }

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/ethereum/go-ethereum/rlp"
-
+	"github.com/keelhaul/keelhaul/internal/core/page"
 	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
@@ -35,16 +35,43 @@ func (s *Store) Serve(argument []byte, w io.Writer, sign func(*protocol.Attestat
 	}
 	s.await(want.Through)
 	for _, h := range s.after(want.After) {
-		p, err := s.read(h.ID)
-		if err != nil {
-			return err
-		}
-		sign(&p.Attestation)
-		if err := rlp.Encode(w, p); err != nil {
+		if err := s.send(h.ID, w, sign); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// A loan is a page that is being sent. All transfers share it, so however many there are, they hold no more than the Store's
+// pages in memory.
+type loan struct {
+	read  func() (*Signed, error)
+	users int
+}
+
+func (s *Store) send(id page.ID, w io.Writer, sign func(*protocol.Attestation)) error {
+	s.mu.Lock()
+	l := s.loans[id]
+	if l == nil {
+		l = &loan{read: sync.OnceValues(func() (*Signed, error) { return s.read(id) })}
+		s.loans[id] = l
+	}
+	l.users++
+	s.mu.Unlock()
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if l.users--; l.users == 0 {
+			delete(s.loans, id)
+		}
+	}()
+	shared, err := l.read()
+	if err != nil {
+		return err
+	}
+	p := *shared
+	sign(&p.Attestation)
+	return p.writeTo(w)
 }
 
 // await waits for the page of a height, for at most serveWait.
