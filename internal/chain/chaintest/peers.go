@@ -1,6 +1,7 @@
 package chaintest
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -65,8 +66,16 @@ func (r *Peers) Greet() {
 	r.Outbox = nil
 }
 
-// Deliver passes a message to the chain, and lets the chain act on it.
+// Deliver passes a message to the chain, and lets the chain act on it. A settlement status that does not say how far
+// it announces covers every block.
 func (r *Peers) Deliver(from string, message any) {
+	status, _ := message.(*protocol.SettlementStatus)
+	if relayed, isRelayed := message.(*protocol.RelayedSettlementStatus); isRelayed {
+		status = relayed.Status
+	}
+	if status != nil && status.AnnouncedMs == 0 {
+		status.AnnouncedMs = math.MaxInt64
+	}
 	r.chain.Receive(r.Now, from, message)
 	r.chain.Flush(r.Now)
 }

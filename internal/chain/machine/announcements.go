@@ -17,7 +17,6 @@ import (
 
 // announcements says up to which time a node has heard all that the record decides about its blocks.
 type announcements struct {
-	areMade bool  // false if the member is of release 4, and the node has no twin
 	untilMs int64 // SettlementStatus.AnnouncedMs
 	// outrunMs does not rest on the clock of settlement's leader, which could hold up the chain if it were slow. The node
 	// has heard of all settlement blocks that had ended by then. That will hold for nextMs at the height nextHeight.
@@ -28,7 +27,6 @@ type announcements struct {
 // note takes a status, which counts only if the node has its list of chains. latest is State.latestRules.
 func (a *announcements) note(now time.Time, status *protocol.SettlementStatus, latest *genesis.Genesis) {
 	const maxUnshownBlocks = 2 // So many blocks may have ended that a status does not show yet.
-	a.areMade = status.AnnouncedMs > 0
 	if latest != nil && latest.RegistryVersion < status.RegistryVersion {
 		return
 	}
@@ -42,7 +40,7 @@ func (a *announcements) note(now time.Time, status *protocol.SettlementStatus, l
 // isAnnounced reports whether a status covers a block.
 func (c *Chain) isAnnounced(number promise.BlockNumber) bool {
 	s, a := c.state, &c.finality.announced
-	return !a.areMade || s.genesis.SealMs(s.chain, number) <= max(a.untilMs, a.outrunMs)
+	return s.genesis.SealMs(s.chain, number) <= max(a.untilMs, a.outrunMs)
 }
 
 // knowsNextPayments reports whether the node knows enough of the record to seal the next block.

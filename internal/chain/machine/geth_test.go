@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -112,6 +113,7 @@ func newEVMRig(t testing.TB, seed uint64) *evmRig {
 	r.geth = gethtest.Start(t, r.gethDir, g, 0)
 	r.adapter = geth.NewEngine(r.geth.Client, g, 0, BlocksOf(t, r.log, g), nil)
 	r.Chain = &Chain{state: NewState(g, 0), store: r, engine: r}
+	r.finality.announced.untilMs = math.MaxInt64
 	r.state.due = &protocol.DuePayments{SinceMs: uint64(g.SealMs(0, 10))}
 	r.book = admission.New(g)
 	r.status = admission.SettlementStatus{Escrow: g.Escrow, Chains: make([]admission.ChainFinality, 1)}
