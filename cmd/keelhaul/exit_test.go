@@ -4,20 +4,27 @@ import (
 	"context"
 	"errors"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/chain/machine"
+	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/outsider"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/query"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore/storetest"
 )
 
 // newExit returns the exit of an EVM chain on which three addresses have been paid 100 wei each. The first still has that,
@@ -112,5 +119,45 @@ func TestBurnedBaseFeesDoNotStopARemovalButContractsDo(t *testing.T) {
 		if _, err := e.balances(t.Context(), &status); (err == nil) != e.mayAbandonContracts {
 			t.Errorf("with --abandon-contracts=%t: %v", e.mayAbandonContracts, err)
 		}
+	}
+}
+
+// An earlier run has stated the chain's only balance, and was interrupted before it said that this was the last.
+func TestAnInterruptedRemovalCanBeFinished(t *testing.T) {
+	g := rulestest.SmallGenesis()
+	g.Testing, g.InitialBalance = false, new(uint256.Int)
+	g.Alloc = map[common.Address]*uint256.Int{rulestest.Bob: uint256.NewInt(500)}
+	game, terms := rulestest.NewGame(t, g, t.TempDir()), &record.ChainTerms{Name: g.Chains[0].Name}
+	game.Body.Actions = append(game.Body.Actions, record.Complete(1))
+	game.EndBlock(game.ChainTxOf(record.RemoveChain, terms))
+	stated := &record.OperatorTx{Kind: record.ReturnBalances, Nonce: 1, Chain: terms}
+	stated.Balances = string(evm.Credits{}.Append(rulestest.Bob, uint256.NewInt(500)))
+	rulestest.Must(t, stated.Sign(game.Genesis, rulestest.OperatorKey))
+	game.EndBlock(&record.Action{OperatorTx: stated})
+
+	member := query.ForMember(g, storetest.FilledStore(t, game, 1024, game.Height))
+	member.SetReady(true)
+	methods := member.Methods()
+	methods["keelhaul_move"] = func(_ context.Context, p jsonrpc.Params) (any, error) {
+		var encoded hexutil.Bytes
+		err := p.Bind(&encoded)
+		game.Body.Actions = append(game.Body.Actions, encoded)
+		return nil, err
+	}
+	methods["keelhaul_getTransit"] = func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		if len(game.Body.Actions) > 0 {
+			return []*exitStatus{{Name: terms.Name}}, nil
+		}
+		return member.Methods()["keelhaul_getTransit"](ctx, p)
+	}
+	server := httptest.NewServer(jsonrpc.Handler(methods))
+	defer server.Close()
+	network := &config.Network{Genesis: g, Dir: t.TempDir()}
+	rulestest.Must(t, os.Mkdir(filepath.Join(network.Dir, "keys"), 0o700))
+	rulestest.Must(t, crypto.SaveECDSA(filepath.Join(network.Dir, "keys", "operator.signer"), rulestest.OperatorKey))
+	members := jsonrpc.NewHedgedCaller(time.Minute, func() []string { return []string{server.URL} })
+	rulestest.Must(t, (&chainExit{settlementClient: &settlementClient{network, members}, name: terms.Name}).finish(t.Context()))
+	if game.EndBlock(); !game.Rules().Chains[0].HasLeft() {
+		t.Error("the record has refused the command's last transaction")
 	}
 }

@@ -312,6 +312,9 @@ func (p *Plan) past() settlement.Past {
 		Sequence: max(p.record.state.Recorded, promise.Sequence(p.record.Network.SettlementGroup)),
 		Age:      p.age(),
 	}
+	if run := p.record.cashbook; run != nil {
+		past.Sequence = max(past.Sequence, run.Recorded)
+	}
 	// A group that has promised has made blocks, so a whole record ends later than any recovery that it has been through.
 	if last, _, _ := p.record.read(p.record.state.Height); last != nil {
 		recorded := time.UnixMilli(int64(last.TimeMs)).Sub(time.UnixMilli(p.next.Genesis.TimeMs))

@@ -1000,6 +1000,7 @@ The command removes the last three from a bug that is no longer open.
 | 2180 | [A resend in doubt exited as a refusal](2180-a-resend-in-doubt-exited-as-a-refusal.md) | fixed |
 | 2181 | [An expired request stayed unknown for ever](2181-an-expired-request-stayed-unknown.md) | fixed |
 | 2182 | [Small errors in the operator's manual and tools](2182-small-errors-in-the-operators-manual-and-tools.md) | fixed |
+| 2200 | [An interrupted remove-chain could never be finished](2200-interrupted-removal-cannot-go-on.md) | fixed |
 | 2201 | [A second successor left an undone promise of the first network unpaid](2201-second-successor-leaves-an-undone-promise-unpaid.md) | fixed |
 | 2202 | [A recovery took open legs that spent what a damaged block had paid](2202-open-legs-behind-damage-overspend.md) | fixed |
 | 2240 | [A wrong waiver forks the record](2240-wrong-waiver-forks-the-record.md) | limit |

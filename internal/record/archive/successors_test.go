@@ -4,16 +4,22 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
 )
 
 // recordedSuccessors holds successors that release 5 (commit 3f7daad9) has made and judged. Their inheritances have advances,
@@ -31,7 +37,7 @@ type recordedSuccessor struct {
 	Outcomes []string
 }
 
-func TestSuccessorsOfRelease5AreJudgedAsEver(t *testing.T) {
+func readSuccessors(t *testing.T) []recordedSuccessor {
 	file, err := os.Open(recordedSuccessors)
 	must(t, err)
 	defer file.Close()
@@ -43,8 +49,14 @@ func TestSuccessorsOfRelease5AreJudgedAsEver(t *testing.T) {
 		t.Fatal("the file has no successor")
 	}
 	for _, s := range successors {
+		must(t, s.Genesis.Succession.SetInheritance(s.Inheritance))
+	}
+	return successors
+}
+
+func TestSuccessorsOfRelease5AreJudgedAsEver(t *testing.T) {
+	for _, s := range readSuccessors(t) {
 		t.Run(s.Name, func(t *testing.T) {
-			must(t, s.Genesis.Succession.SetInheritance(s.Inheritance))
 			saved, err := rules.Restore(s.Genesis, s.Checkpoint)
 			must(t, err)
 			for _, state := range []*rules.State{rules.NewState(s.Genesis), saved} {
@@ -53,6 +65,43 @@ func TestSuccessorsOfRelease5AreJudgedAsEver(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Each is upgraded, and then loses its record. Only its pages are left.
+func TestARecoveryPassesOnWhatRelease5HasLeftUnsettled(t *testing.T) {
+	unsettled := func(from *transit.Transit, l *ledger.Ledger) string {
+		text := fmt.Sprint(l.Escrow, l.Debt)
+		for _, c := range from.Chains {
+			text += fmt.Sprint(c.Advanced, c.Owed, c.PaidIn, c.Deposited)
+		}
+		for _, address := range []common.Address{rulestest.Bob, rulestest.AddressOf(rulestest.OperatorKey)} {
+			a := from.Account(address)
+			text += fmt.Sprint(a.Advance, a.Prepaid, a.AdvancedOn, a.Unused)
+		}
+		return text
+	}
+	for _, s := range readSuccessors(t) {
+		g := rulestest.NewGame(t, s.Genesis, t.TempDir())
+		g.Body = record.Body{First: s.Genesis.Succession.FirstSequence, MayStart: genesis.Release6}
+		g.EndBlock(g.OperatorTxOf(record.StartRelease, uint64(genesis.Release6), common.Address{}))
+		state := rules.NewState(s.Genesis)
+		_, err := state.AdoptCashbook(g.Pages)
+		must(t, err)
+		remains := &rules.Remains{First: 1, NoteEther: func(int, transit.Outcome) {}}
+		for chain, c := range g.Transit.Chains {
+			survivor := &transit.Survivor{Head: g.Headers[chain], Proven: g.Headers[chain].Number}
+			survivor.Head.Payments = (&payments.Payments{PayoutCount: c.Credited}).Encode()
+			survivor.Account = func(common.Address) (uint64, uint256.Int) {
+				return math.MaxUint64, *new(uint256.Int).Add(&c.Deposited, new(s.Genesis.FundingOf(chain)).Of(&payments.DepositVault))
+			}
+			remains.Chains = append(remains.Chains, rules.ChainRemains{Shared: survivor.Proven, Head: survivor.Proven, Survivor: survivor})
+		}
+		in, err := state.Bequeath(remains)
+		must(t, err)
+		if got, want := unsettled(in.Transit, &in.Ledger), unsettled(g.Transit, g.Ledger); got != want {
+			t.Errorf("%s: got\n%s\nwant\n%s", s.Name, got, want)
+		}
 	}
 }
 

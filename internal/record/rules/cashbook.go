@@ -149,9 +149,10 @@ type bookChanges struct {
 	lengths map[string]int // of the lists, as they were
 	debtors []common.Address
 
-	balances, accounts []common.Address
-	slashed            []common.Hash
-	hasRepaidDebts     bool
+	balances       []ledger.Account // as they are now
+	accounts       []common.Address
+	slashed        []common.Hash
+	hasRepaidDebts bool
 }
 
 // beginPage notes the cashbook as it is before a block.
@@ -168,10 +169,10 @@ func (s *State) beginPage() bookChanges {
 }
 
 // noteEntries notes the rows that a block's movements have changed.
-func (c *bookChanges) noteEntries(entries []ledger.Entry) {
+func (c *bookChanges) noteEntries(l *ledger.Ledger, entries []ledger.Entry) {
 	for _, e := range entries {
 		if m := (record.Movement{Entry: e}); m.ChangesBalance() {
-			c.balances = append(c.balances, e.Account)
+			c.balances = append(c.balances, ledger.Account{Address: e.Account, Balance: l.Balance(e.Account)})
 		}
 		if e.Cause == ledger.PaidOut || e.Cause == ledger.Returned {
 			c.accounts = append(c.accounts, e.Account)
@@ -182,10 +183,7 @@ func (c *bookChanges) noteEntries(entries []ledger.Entry) {
 
 // everything returns the changes from an empty cashbook to the present one.
 func (s *State) everything() bookChanges {
-	c := bookChanges{slashed: slices.Collect(maps.Keys(s.slashed))}
-	for _, a := range s.Ledger.Accounts() {
-		c.balances = append(c.balances, a.Address)
-	}
+	c := bookChanges{balances: s.Ledger.Accounts(), slashed: slices.Collect(maps.Keys(s.slashed))}
 	for _, a := range s.Transit.Accounts {
 		c.accounts = append(c.accounts, a.Address)
 	}
@@ -198,7 +196,7 @@ func (a *blockApplier) endPage(entries []ledger.Entry) {
 		return
 	}
 	header := page.Header{Height: a.Height, Parent: a.LastPage, IsSnapshot: a.LastPage == page.ID{} || a.block.AsksForSnapshot()}
-	if a.changes.noteEntries(entries); header.IsSnapshot {
+	if a.changes.noteEntries(a.Ledger, entries); header.IsSnapshot {
 		a.changes = a.everything()
 	}
 	rows := a.changedRows(&a.changes)
@@ -228,6 +226,23 @@ func (w *rowWriter) put(key string, value any) {
 	*w = wire.AppendBytes(wire.AppendBytes(*w, []byte(key)), encoded)
 }
 
+// putBalances is put for each balance, without its allocations. A snapshot has millions, and the next block waits for it.
+func (w *rowWriter) putBalances(balances []ledger.Account) {
+	const usualRowBytes = 32
+	*w = slices.Grow(*w, usualRowBytes*len(balances))
+	key, value := []byte(balanceKey), []byte(nil)
+	for i := range balances {
+		a := &balances[i]
+		switch key, value = append(key[:1], a.Address[:]...), value[:0]; {
+		case !a.Balance.IsUint64():
+			value = record.Encode(&a.Balance)
+		case !a.Balance.IsZero():
+			value = rlp.AppendUint64(value, a.Balance.Uint64())
+		}
+		*w = wire.AppendBytes(wire.AppendBytes(*w, key), value)
+	}
+}
+
 func (s *State) changedRows(c *bookChanges) (rows rowWriter) {
 	if head := record.Encode(s.bookHead()); !bytes.Equal(head, c.head) {
 		rows.put(headKey, rlp.RawValue(head))
@@ -248,13 +263,8 @@ func (s *State) changedRows(c *bookChanges) (rows rowWriter) {
 			rows.put(l.keyOf(row), items)
 		}
 	}
-	for _, address := range distinct(c.balances, common.Address.Cmp) {
-		if balance := s.Ledger.Balance(address); balance.IsZero() {
-			rows.put(balanceKey+string(address[:]), nil)
-		} else {
-			rows.put(balanceKey+string(address[:]), &balance)
-		}
-	}
+	sortAccounts(c.balances)
+	rows.putBalances(slices.Compact(c.balances))
 	for _, pair := range distinct(c.slashed, common.Hash.Cmp) {
 		rows.put(slashedKey+string(pair[:]), true)
 	}

@@ -3,9 +3,11 @@ package rules_test
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 	"pgregory.net/rapid"
 
@@ -123,4 +125,18 @@ func TestDustCannotGrowALongLogOfPayouts(t *testing.T) {
 	wantCheck(g, g.PayoutOf(0, rulestest.Quay, 1), false, nil)
 	g.EndBlock(g.PayoutOf(0, ferrow, 2e15-1))
 	wantCheck(g, g.PayoutOf(1, ferrow, 1), false, nil)
+}
+
+// BenchmarkSnapshot applies a block that yields a snapshot of a million balances.
+func BenchmarkSnapshot(b *testing.B) {
+	g := rulestest.NewGame(b, rulestest.SmallGenesis(), b.TempDir())
+	for i := range 1_000_000 {
+		g.Ledger.Return(common.Address(crypto.Keccak256([]byte(strconv.Itoa(i)))), uint256.Int{42e12})
+	}
+	g.Ledger.TakeEntries()
+	for b.Loop() {
+		g.Body.Actions, g.Pages = append(g.Body.Actions, []byte(record.Snapshot)), nil
+		g.EndBlock()
+	}
+	b.ReportMetric(float64(len(g.Page())), "bytes/page")
 }

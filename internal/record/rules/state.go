@@ -29,6 +29,8 @@
 package rules
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math"
@@ -278,7 +280,12 @@ func (s *State) Snapshot() (encode func() []byte) {
 }
 
 func sortAccounts(accounts []ledger.Account) {
-	slices.SortFunc(accounts, func(a, b ledger.Account) int { return a.Address.Cmp(b.Address) })
+	slices.SortFunc(accounts, func(a, b ledger.Account) int {
+		if order := cmp.Compare(binary.BigEndian.Uint64(a.Address[:]), binary.BigEndian.Uint64(b.Address[:])); order != 0 {
+			return order // This takes half the time of Cmp.
+		}
+		return a.Address.Cmp(b.Address)
+	})
 }
 
 // Restore decodes a checkpoint of the network g.

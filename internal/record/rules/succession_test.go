@@ -184,3 +184,18 @@ func TestEtherInAVaultFromNoKnownDepositCanBeRefunded(t *testing.T) {
 		t.Errorf("%d wei can be refunded, and the escrow is %d", &stray, &g.Ledger.Escrow)
 	}
 }
+
+// The surviving chain has used the deposit's nonce for another transaction, in a block that never became final.
+func TestADepositThatAnotherTransactionHasReplacedIsTakenBackFromItsPurpose(t *testing.T) {
+	old := publicGame(t)
+	history, transfer := survivorAt(0, old.Headers[ferrow]), old.TransferOf(ferrow, 0, 400)
+	history.Survivor.Account = func(common.Address) (uint64, uint256.Int) { return 1, uint256.Int{} }
+	old.EndBlock(old.DepositOf(record.DepositSurety, 400, transfer, &record.ChainTerms{Name: old.Config.Chains[rulestest.Quay].Name}))
+	old.SealTransfer(ferrow, transfer)
+	old.EndBlock()
+	g := succeed(t, old, 0, history)
+	wantBalances(g, balances{escrow: 1000, bond: 2000})
+	if surety := g.Transit.Chains[rulestest.Quay].Surety; !surety.Amount.IsZero() || len(g.Transit.Chains[ferrow].Awaited) > 0 {
+		t.Errorf("the surety is %+v, or the deposit is awaited", surety)
+	}
+}
