@@ -16,4 +16,6 @@ That sum knows only what the record has given each chain. What a chain really ho
 - **Stray ether needs the operator.** Code in the vault that reverts would need a fork of each EVM chain, and cannot stop
   `SELFDESTRUCT`. Our first plan credited the sender by itself. But only the chain knows which transaction paid, so its team could
   have moved the whole supply to its own balance. Until now nothing left a chain without the operator's signature, and that stays.
+- **New EVM chains later got that code** ([bug 1501](bugs/1501-contract-burns-ether-in-deposit-vault.md)). A flag of the chain says so, since a
+  successor under a new release keeps old chains.
 - **Any attempt to create a contract stops a removal.** The follower runs no contracts, so it cannot know which still live.

@@ -179,7 +179,7 @@ func (s *settlementClient) addChain(ctx context.Context, terms *record.ChainTerm
 // isRegistered reports whether the network has an open chain with exactly these terms.
 func isRegistered(g *genesis.Genesis, terms *record.ChainTerms) bool {
 	return slices.ContainsFunc(g.Chains, func(c genesis.Chain) bool {
-		c.StartMs, c.Unfunded = 0, false
+		c.StartMs, c.Unfunded, c.GuardsVault = 0, false, false
 		return reflect.DeepEqual(c, terms.Chain())
 	})
 }

@@ -53,6 +53,7 @@ func TestEVMChains(t *testing.T) {
 	t.Run("pack", aPackedHostRunsGeth)
 	t.Run("terms", func(t *testing.T) { aBoundBundleRunsOnGeth(t, network) })
 	t.Run("reverts", func(t *testing.T) { theCommandsNameALegThatReverts(t, network) })
+	t.Run("vault", func(t *testing.T) { theDepositVaultRejectsAContractsEther(t, network) })
 	t.Run("faults", func(t *testing.T) { faultsCostNoFinalBlock(t, network) })
 	t.Run("import", func(t *testing.T) { aSecondGethReachesTheSameHead(t, network) })
 }

@@ -171,7 +171,7 @@ func (a *api) checkAsSent(t *trial) (*ethtx.Tx, error) {
 	}
 	switch {
 	case tx.To == payments.DepositVault:
-		return nil, errBadRecipient("the deposit vault takes only a transfer that was announced; sign that with 21,000 gas")
+		return nil, errBadRecipient("the deposit vault takes only a transfer that was announced; keelhaul collateral deposit makes one")
 	case payments.DestroysEther(g, &rules, tx):
 		return nil, errBadRecipient("nobody could ever spend ether at the recipient's address")
 	case !rules.Holds(gas, bytes, 1):

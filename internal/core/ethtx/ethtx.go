@@ -196,6 +196,17 @@ func (tx *Tx) countAccessList() (addresses, storageKeys int, wellFormed bool) {
 // addresses and storage keys. It is the intrinsic gas (EIP-2028, EIP-2930 and EIP-3860), or the floor that EIP-7623
 // sets for the data if that is more.
 func MinGas(data []byte, creation bool, addresses, storageKeys int) uint64 {
+	return max(gasBeforeCode(data, creation, addresses, storageKeys), floorGas(data))
+}
+
+// GasForCode returns how much of the gas limit is left for the recipient's code.
+func (tx *Tx) GasForCode() uint64 {
+	addresses, storageKeys, _ := tx.countAccessList()
+	return tx.Gas - min(tx.Gas, gasBeforeCode(tx.data, tx.Creation, addresses, storageKeys))
+}
+
+// gasBeforeCode returns the intrinsic gas, without the floor.
+func gasBeforeCode(data []byte, creation bool, addresses, storageKeys int) uint64 {
 	size := uint64(len(data))
 	zeros := uint64(bytes.Count(data, []byte{0}))
 	intrinsic := params.TxGas
@@ -204,7 +215,7 @@ func MinGas(data []byte, creation bool, addresses, storageKeys int) uint64 {
 	}
 	intrinsic += zeros*params.TxDataZeroGas + (size-zeros)*params.TxDataNonZeroGasEIP2028
 	intrinsic += uint64(addresses)*params.TxAccessListAddressGas + uint64(storageKeys)*params.TxAccessListStorageKeyGas
-	return max(intrinsic, floorGas(data))
+	return intrinsic
 }
 
 // IntrinsicGas is MinGas for a transaction with no access list.

@@ -60,6 +60,18 @@ func GenesisHeader(g *genesis.Genesis, chain int) *types.Header {
 	return h
 }
 
+// vaultCode reverts unless the transaction's own sender has called it. Ether from a contract could be no deposit, and would be out of
+// its owner's reach. That the book admits only announced transfers takes care of the senders.
+var vaultCode = []byte{
+	0x33, 0x32, 0x14, // CALLER, ORIGIN, EQ
+	0x60, 0x09, 0x57, // PUSH1 9, JUMPI
+	0x5f, 0x5f, 0xfd, // PUSH0, PUSH0, REVERT
+	0x5b, // JUMPDEST
+}
+
+// VaultGas is what vaultCode takes to accept a transfer.
+const VaultGas = 21
+
 // firstAccounts returns the state of block 0.
 func firstAccounts(g *genesis.Genesis, chain int) types.GenesisAlloc {
 	contract := func(code []byte) types.Account { return types.Account{Nonce: 1, Code: code, Balance: new(big.Int)} }
@@ -72,6 +84,9 @@ func firstAccounts(g *genesis.Genesis, chain int) types.GenesisAlloc {
 		params.DeterministicFactoryAddress: contract(params.DeterministicFactoryCode),
 		params.WithdrawalQueueAddress:      contract(stop),
 		params.ConsolidationQueueAddress:   contract(stop),
+	}
+	if g.Chains[chain].GuardsVault {
+		alloc[genesis.DepositVault] = contract(vaultCode)
 	}
 	for address, balance := range g.FundingOf(chain).Alloc {
 		account := alloc[address]

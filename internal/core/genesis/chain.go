@@ -53,6 +53,9 @@ type Chain struct {
 	FeeRecipient common.Address `json:"feeRecipient,omitzero" pb:"9"`
 	// Unfunded says that no address starts with ether. It is set for a chain that joins a network that is not for testing.
 	Unfunded bool `json:"unfunded,omitzero" pb:"131"`
+	// GuardsVault says that the deposit vault has code which rejects contracts. It is set for an EVM chain that begins under
+	// release 6 or later.
+	GuardsVault bool `json:"guardsVault,omitzero" pb:"310"`
 
 	// Earlier has the parameters that the chain had before each change, oldest first.
 	Earlier []Period `json:"earlier,omitempty" pb:"10"`

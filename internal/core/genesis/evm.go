@@ -44,7 +44,7 @@ func (c *Chain) UseEVM() {
 	if !c.IsEVM() && c.GasLimit == DefaultGasLimit {
 		c.GasLimit = DefaultEVMGasLimit
 	}
-	c.Engine = EVM
+	c.Engine, c.GuardsVault = EVM, true
 }
 
 // HeaderBaseFee returns the base fee that the chain's blocks show. On an EVM chain that is far below BaseFee, and a

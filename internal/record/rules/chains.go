@@ -36,7 +36,7 @@ func (s *State) rulesAfter(tx *record.OperatorTx, timeMs int64) (*genesis.Genesi
 		return nil, errors.New("an operator transaction names a chain if, and only if, it adds, changes or removes one")
 	case tx.Kind == record.AddChain:
 		c := terms.Chain()
-		c.Unfunded = s.ConservesEther()
+		c.Unfunded, c.GuardsVault = s.ConservesEther(), c.IsEVM() && s.Release() >= genesis.Release6
 		return g.AddChain(c, timeMs)
 	}
 	chain, err := g.OpenChain(terms.Name)

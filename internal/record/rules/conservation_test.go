@@ -1,7 +1,6 @@
 package rules_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -15,7 +14,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -169,12 +167,6 @@ func TestEtherThatAContractPaysToTheDepositVaultCanBeRefunded(t *testing.T) {
 	}
 	sealCredit(g, payments.DepositVault, 40)
 	restart(t, g)
-	knownbug.Expect(t, 1501, func() error {
-		if _, err := g.Check(refundOf(40), g.Store); err == nil {
-			return errors.New("the ether waits for the operator")
-		}
-		return nil
-	})
 	g.EndBlock(refundOf(30))
 	wantBob(t, g, 30)
 	wantCheck(g, refundOf(11), false, refusal.Malformed)

@@ -11,6 +11,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
@@ -51,6 +52,10 @@ func (t *Transit) CheckDeposit(g *genesis.Genesis, release genesis.Release, raw 
 	}
 	if tx.To != payments.DepositVault || tx.Value != *amount {
 		return 0, d, fmt.Errorf("a deposit's transaction pays exactly its amount to %s", payments.DepositVault)
+	}
+	// A deposit counts once its transaction is in a block, so that must not be able to fail.
+	if g.Chains[chain].GuardsVault && tx.GasForCode() < evm.VaultGas {
+		return 0, d, fmt.Errorf("a deposit's transaction on %s leaves at least %d gas for the vault's code", g.Chains[chain].Name, evm.VaultGas)
 	}
 	supply := t.Supply(g, chain)
 	// An awaited deposit may be dead, since the record cannot see what else has used its nonce. And without an advance, a

@@ -10,7 +10,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
 )
 
-// Nothing can stop a contract from paying the deposit vault. The record counts that ether, and the operator says whose it is.
+// A contract can pay the deposit vault by SELFDESTRUCT, or by any call unless the chain has GuardsVault. The record counts that
+// ether, and the operator says whose it is.
 // The chain must not say so itself, or whoever runs its nodes could move all its ether to their own balance.
 
 // NoteStray counts what a final block's execution has paid the deposit vault beyond the deposits that have landed in it.
