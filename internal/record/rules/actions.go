@@ -87,7 +87,7 @@ func (e *evidence) checkClaim(by issuer, r *promise.Receipt) (done bool, err err
 // awaitsStatement reports whether the record has yet to reach the number of a receipt that an active key has signed. The State
 // then still has all that decides it, so from release 5 on it does not lapse.
 func (s *State) awaitsStatement(r *promise.Receipt) bool {
-	return s.Release() >= genesis.Release5 && r.Promise.Sequence > s.Recorded && r.Verify(s.domain, s.signersFor(active)) == nil
+	return !s.hasOnlyShortWindows() && r.Promise.Sequence > s.Recorded && r.Verify(s.domain, s.signersFor(active)) == nil
 }
 
 // signersFor returns the keys that are registered for a deadline.
@@ -275,7 +275,7 @@ func (a *blockApplier) claim(by issuer, r *promise.Receipt) *trackedPromise {
 		a.presumePaid(by, &r.Promise)
 	}
 	t := a.track(&r.Promise, false)
-	t.Issuer, t.IsUnstated = by, a.Release() >= genesis.Release5
+	t.Issuer, t.IsUnstated = by, !a.blamesChainsForAll()
 	if by == thisNetwork || a.isTrusted(by, r) {
 		return t
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/record"
@@ -317,7 +316,7 @@ func (a *blockApplier) judge(p *promise.Promise, missed uint16, reserved, isUnst
 	}
 	hash := p.Hash()
 	// No chain is to blame for a promise that the operator has lost or made up, or that a recovery may have undone.
-	isInherited := by != thisNetwork && a.Release() >= genesis.Release5
+	isInherited := by != thisNetwork && !a.blamesChainsForAll()
 	if !isUnstated && !isInherited {
 		a.chargeSureties(p, missed)
 	}

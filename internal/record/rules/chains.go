@@ -30,7 +30,7 @@ func (s *State) checkChainTx(tx *record.OperatorTx) error {
 func (s *State) rulesAfter(tx *record.OperatorTx, timeMs int64) (*genesis.Genesis, error) {
 	g, terms := s.genesis, tx.Chain
 	switch {
-	case s.Release() < genesis.Release2:
+	case s.hasFixedChains():
 		return nil, errors.New("the chains cannot change until every node is upgraded; then run keelhaul admin finish-upgrade")
 	case terms == nil || !tx.Kind.ConcernsChain():
 		return nil, errors.New("an operator transaction names a chain if, and only if, it adds, changes or removes one")

@@ -14,7 +14,7 @@ func (a *blockApplier) noteGap(chain int, h *protocol.Header) {
 		return
 	}
 	overdueMs := max(0, int64(a.block.TimeMs)-g.UndelayedSealMs(chain, h.Number))
-	if h.DelayMs <= uint64(overdueMs) && a.Release() >= genesis.Release2 {
+	if h.DelayMs <= uint64(overdueMs) && !a.hasFixedChains() {
 		a.SetRules(g.WithGap(chain, genesis.Gap{From: h.Number, DelayMs: h.DelayMs}))
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -133,4 +134,13 @@ func TestABundleThatLandedWholeBeforeAnOverrideIsNoSplit(t *testing.T) {
 	} {
 		s.wantRefused(s.WithExcerpts(report))
 	}
+}
+
+func TestASuccessorDeductsASplitAcrossAnOverride(t *testing.T) {
+	s := newLostSwap(t, func(s *swap) { s.Seal(rulestest.Quay) })
+	s.wantPaidOnce(s.reportWith(rulestest.StandbyKey, 0), rulestest.Alice)
+	s.EndBlocksUntil(50)
+	next := s.Successor(t, 1000, rules.ChainRemains{Shared: 1, Head: 1})
+	next.EndBlock(s.ClaimOf(s.promise))
+	wantPaid(t, next, splitPenalty+2)
 }

@@ -6,15 +6,14 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
 )
 
 // movements returns BlockVerdicts.Movements, from the ledger's entries of the block.
 func (a *blockApplier) movements(entries []ledger.Entry) (movements []record.Movement) {
-	if a.Release() < genesis.Release3 {
-		return nil // Release 2 could not read them.
+	if a.listsNoMovements() {
+		return nil
 	}
 	penalties, payouts := a.verdicts.AllMovements(), a.payouts
 	for _, entry := range entries {

@@ -24,12 +24,5 @@ func (s *State) checkStartRelease(tx *record.OperatorTx) error {
 		return refusal.Malformed.Because("release %s cannot start: release %d is in force, and this node runs release %d",
 			tx.Amount.Dec(), s.Release(), genesis.LatestRelease)
 	}
-	if s.Release() == genesis.Release3 { // Release 4 would sell no promise on a chain that lacks its surety.
-		for chain, c := range s.genesis.Running {
-			if err := s.Transit.CheckRecipient(s.genesis, chain, c.FeeRecipient); err != nil && c.IsOpen() {
-				return refusal.Malformed.Saying("release 4 cannot start: %v", err)
-			}
-		}
-	}
-	return nil
+	return s.checkEndOfRelease3()
 }

@@ -16,8 +16,8 @@ const changeNoticeMs = 3000
 // that block hours away. So the change holds at the latest from the first block that cannot have been promised yet.
 func (s *State) setChain(chain int, gasLimit uint64, feeRecipient common.Address, timeMs int64) (*genesis.Genesis, error) {
 	g := s.genesis
-	if s.Release() < genesis.Release5 {
-		return g.SetChain(chain, gasLimit, feeRecipient, g.LastBeforeChange(chain, timeMs, changeNoticeMs))
+	if s.setsChainsByTime() {
+		return s.setChainByTime(chain, gasLimit, feeRecipient, timeMs)
 	}
 	final := s.Chains[chain].Final.Header.Number
 	last := g.LastBeforeChange(chain, timeMs, max(changeNoticeMs, int64(protocol.NoticeMs(g))))

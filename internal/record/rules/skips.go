@@ -3,7 +3,6 @@ package rules
 import (
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -33,7 +32,7 @@ type skip struct {
 // blocks that their promises can name. Positions are promised in order, so those blocks all await statements until a later
 // promise on their chain is stated.
 func (a *blockApplier) noteSkip(first promise.Sequence) {
-	if a.Release() < genesis.Release5 {
+	if a.hasOnlyShortWindows() {
 		return
 	}
 	if a.Skips == nil {

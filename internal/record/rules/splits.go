@@ -77,7 +77,7 @@ type paidSplit struct {
 // noteSpans ends step 2. hasSkipped says whether sequence numbers were skipped before this block.
 func (a *blockApplier) noteSpans(hasSkipped bool) {
 	if a.Splits == nil {
-		if a.Release() < genesis.Release3 {
+		if a.ignoresSplits() {
 			return
 		}
 		a.Splits, hasSkipped = new(splitState), hasSkipped || a.genesis.Succession != nil
@@ -186,7 +186,7 @@ func (e *evidence) checkSplit(a *record.Action) (due paidSplit, done bool, err e
 // final. isLate says that only an excerpt shows it.
 func (e *evidence) checkIncluded(a *record.Action, leg *promise.Leg) (finalAt uint64, isLate bool, err error) {
 	errAbsent := refusal.NoSplit.Because("the transaction is not at that position of a final block that is still kept")
-	isHeld := e.Release() >= genesis.Release5 && e.awaiting(leg) != nil
+	isHeld := !e.hasOnlyShortWindows() && e.awaiting(leg) != nil
 	hash, finalAt := e.position(leg)
 	// The history may have a block beyond the look-back. That can only save the search for an excerpt, which would agree.
 	isKnownAbsent := !e.final(leg) || (finalAt > 0 && hash != leg.TxHash)
@@ -341,7 +341,7 @@ func (a *blockApplier) applySplit(action *record.Action) {
 	if due.bundle != (common.Hash{}) { // The operator has lost the statement, so no surety repays it.
 		a.markPaid(due.bundle, due.Missed)
 	} else if chain >= 0 {
-		if rest := a.Transit.Chains[chain].Cover(a.Ledger, due.Penalty); a.Release() >= genesis.Release5 {
+		if rest := a.Transit.Chains[chain].Cover(a.Ledger, due.Penalty); !a.forgivesSplits() {
 			a.Transit.Chains[chain].Owe(rest)
 		}
 	}

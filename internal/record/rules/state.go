@@ -11,6 +11,7 @@
 //   - splits.go judges the reports of split bundles, in step 3, and lostsplits.go those across an override.
 //   - skips.go keeps the receipts claimable that an override has lost, and late.go judges claims beyond every window.
 //   - outages.go spares the sureties the penalties of the sequencers' outages.
+//   - oldreleases.go has the rules of releases 1 to 4 that differ, for replays.
 //   - evidence.go looks legs and statements up in the record, for steps 3 and 4 and for queries.
 //   - successor.go judges a predecessor's receipts, by the inheritance that bequeath.go makes; see docs/recovery.md.
 //

@@ -8,11 +8,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
-// oldCheckpointFile is the checkpoint of the previous release, which store.Checkpoints reads until it has saved its own.
+// oldCheckpointFile is the checkpoint of the first release, which store.Checkpoints reads until it has saved its own.
 // The package disk migrates that release's blocks.
 const oldCheckpointFile = "fold.checkpoint"
 
-// removeOldFiles removes what the previous release kept in order to tell two histories apart. It leaves any blocks that
+// removeOldFiles removes what the first release kept in order to tell two histories apart. It leaves any blocks that
 // that release has set aside, which only the operator may delete.
 func removeOldFiles(dir string) error {
 	paths, err := disk.List(filepath.Join(dir, RecordDir), ".network")

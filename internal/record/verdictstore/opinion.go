@@ -36,7 +36,11 @@ func (f fingerprint) hasVerdicts() bool { return f.Verdicts != common.Hash{} }
 
 // fingerprintOf leaves out those parts of the verdicts that members of earlier releases did not store.
 func fingerprintOf(block common.Hash, v *record.BlockVerdicts) fingerprint {
-	return fingerprint{block, crypto.Keccak256Hash(record.Encode([]any{v.Digest, v.Honored, v.Broken}))}
+	parts := []any{v.Digest, v.Honored, v.Broken}
+	if v.Tree != nil {
+		parts = append(parts, v.Tree)
+	}
+	return fingerprint{block, crypto.Keccak256Hash(record.Encode(parts))}
 }
 
 // A question asks for the fingerprints of opinionBlocks blocks.

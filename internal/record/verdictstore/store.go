@@ -7,7 +7,7 @@
 //   - repair.go: how a Store fills its holes, and regains its state.
 //   - stream.go and http.go: the record stream, through which one Store catches up with another.
 //   - read.go: lookups that need both the state and the blocks.
-//   - offline.go: directories that no Store has open. migrate.go removes what only the previous release needed.
+//   - offline.go: directories that no Store has open. migrate.go removes what only the first release needed.
 //
 // Invariants:
 //   - While the Store is Whole, it has had every block of the state's look-back. Older blocks may have holes.
