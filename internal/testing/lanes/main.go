@@ -33,21 +33,22 @@ func main() {
 
 // An event is a line of the output of go test -json.
 type event struct {
-	Time                              time.Time
 	Action, Package, Test, Key, Value string
+	Elapsed                           float64
 }
 
 // A test is a top-level test, with its subtests.
 type test struct {
 	lane, name string
 	// outcome is pass, fail or skip. A test that never ended has failed.
-	outcome      string
-	began, ended time.Time
+	outcome string
+	// took includes the wait for cores. Go leaves out the time of parallel subtests, so it is at least the longest of those.
+	took time.Duration
 	// waited is how long its networks waited for cores, which e2e/harness tells.
 	waited time.Duration
 }
 
-func (t *test) ran() time.Duration { return max(0, t.ended.Sub(t.began)-t.waited) }
+func (t *test) ran() time.Duration { return max(0, t.took-t.waited) }
 
 // report prints the results of the lanes, and returns whether all have passed.
 func report(out io.Writer, lanes []string) (passed bool, err error) {
@@ -103,7 +104,7 @@ func readTests(lane string) (tests []*test, err error) {
 		topLevel, _, isSubtest := strings.Cut(e.Test, "/")
 		name := strings.TrimPrefix(e.Package, module) + " " + topLevel
 		if byName[name] == nil {
-			byName[name] = &test{lane: filepath.Base(lane), name: name, outcome: "fail", began: e.Time}
+			byName[name] = &test{lane: filepath.Base(lane), name: name, outcome: "fail"}
 			tests = append(tests, byName[name])
 		}
 		byName[name].note(e, isSubtest)
@@ -112,14 +113,12 @@ func readTests(lane string) (tests []*test, err error) {
 }
 
 func (t *test) note(e event, isSubtest bool) {
-	t.ended = e.Time
+	t.took = max(t.took, time.Duration(e.Elapsed*float64(time.Second)))
 	switch {
 	case e.Action == "attr" && e.Key == "waited":
 		waited, _ := time.ParseDuration(e.Value) // A wait that cannot be read counts as none.
 		t.waited = max(t.waited, waited)         // Subtests wait side by side.
 	case isSubtest:
-	case e.Action == "cont": // A parallel test has done nothing yet but wait for the serial ones.
-		t.began = e.Time
 	case e.Action == "pass" || e.Action == "fail" || e.Action == "skip":
 		t.outcome = e.Action
 	}

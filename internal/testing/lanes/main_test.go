@@ -8,13 +8,12 @@ import (
 )
 
 func TestTheReportHasEveryTimeAndEveryFailure(t *testing.T) {
-	const passing = `{"Time":"2026-01-01T00:00:00Z","Action":"run","Package":"e2e","Test":"TestA"}
-{"Time":"2026-01-01T00:00:10Z","Action":"cont","Package":"e2e","Test":"TestA"}
-{"Time":"2026-01-01T00:00:15Z","Action":"attr","Package":"e2e","Test":"TestA/b","Key":"waited","Value":"5s"}
-{"Time":"2026-01-01T00:00:18Z","Action":"pass","Package":"e2e","Test":"TestA"}
+	const passing = `{"Action":"run","Package":"e2e","Test":"TestA"}
+{"Action":"attr","Package":"e2e","Test":"TestA/b","Key":"waited","Value":"5s"}
+{"Action":"pass","Package":"e2e","Test":"TestA","Elapsed":8}
 `
-	const unfinished = `{"Time":"2026-01-01T00:00:00Z","Action":"run","Package":"e2e","Test":"TestHangs"}
-{"Time":"2026-01-01T00:00:01Z","Action":"pass","Package":"e2e","Test":"TestHangs/first"}
+	const unfinished = `{"Action":"run","Package":"e2e","Test":"TestHangs"}
+{"Action":"pass","Package":"e2e","Test":"TestHangs/first"}
 `
 	for name, c := range map[string]struct {
 		files  map[string]string
