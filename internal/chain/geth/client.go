@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 )
 
 // maxAnswerBytes bounds an answer, and so the memory that a read can take.
@@ -90,12 +91,12 @@ func (c Client) post(ctx context.Context, body, answers any) error {
 	}
 	post, err := http.NewRequestWithContext(ctx, http.MethodPost, c.URL, bytes.NewReader(encoded))
 	if err != nil {
-		return err
+		return rpcclient.HideSecrets(err)
 	}
 	post.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + token}}
 	response, err := httpClient.Do(post)
 	if err != nil {
-		return err
+		return rpcclient.HideSecrets(err)
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
@@ -103,7 +104,7 @@ func (c Client) post(ctx context.Context, body, answers any) error {
 		return err
 	}
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s answers %s: %.100s", c.URL, response.Status, bytes.TrimSpace(text))
+		return fmt.Errorf("%s answers %s: %.100s", rpcclient.Origin(c.URL), response.Status, bytes.TrimSpace(text))
 	}
 	return json.Unmarshal(text, answers)
 }
