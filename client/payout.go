@@ -18,7 +18,6 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -119,8 +118,6 @@ type Payouts struct {
 // A ledgerAccount is a result of keelhaul_getPayouts.
 type ledgerAccount struct {
 	Payouts
-	// hasRelease5 says that the nodes take a payout's tag, and find a payout by its nonce.
-	hasRelease5 bool
 	// unusedNonces are those below Nonce whose payouts a recovery has lost.
 	unusedNonces []hexutil.Uint64
 }
@@ -138,7 +135,7 @@ func (r *Record) Payouts(ctx context.Context, account common.Address) (Payouts, 
 func (r *Record) readAccount(ctx context.Context, params ...any) (ledgerAccount, error) {
 	var in struct {
 		Balance, PaidOut hexutil.Big
-		Nonce, Release   hexutil.Uint64
+		Nonce            hexutil.Uint64
 		Payouts          []Payout
 		UnusedNonces     []hexutil.Uint64
 	}
@@ -146,13 +143,13 @@ func (r *Record) readAccount(ctx context.Context, params ...any) (ledgerAccount,
 		return ledgerAccount{}, err
 	}
 	payouts := Payouts{in.Balance.ToInt(), in.PaidOut.ToInt(), uint64(in.Nonce), in.Payouts}
-	return ledgerAccount{payouts, genesis.Release(in.Release) >= genesis.Release5, in.UnusedNonces}, nil
+	return ledgerAccount{payouts, in.UnusedNonces}, nil
 }
 
 // findPayout returns the payout of an address whose nonce is below that of its account.
 func (r *Record) findPayout(ctx context.Context, address common.Address, a ledgerAccount, nonce uint64) (_ Payout, err error) {
 	hasNonce := func(p Payout) bool { return p.Nonce == nonce }
-	if a.hasRelease5 && !slices.ContainsFunc(a.Payouts.Payouts, hasNonce) {
+	if !slices.ContainsFunc(a.Payouts.Payouts, hasNonce) {
 		if a, err = r.readAccount(ctx, address, hexutil.Uint64(nonce)); err != nil {
 			return Payout{}, err
 		}
@@ -286,7 +283,7 @@ func (c *Client) payOut(ctx context.Context, key *ecdsa.PrivateKey, options Payo
 		return Payout{}, err
 	}
 	tag := options.Tag
-	if options.Nonce == nil && account.hasRelease5 {
+	if options.Nonce == nil {
 		tag = rand.Uint64() | 1
 	}
 	err = c.sendPayout(ctx, order, tag)

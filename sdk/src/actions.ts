@@ -6,7 +6,7 @@ import type { Fate } from './fates.js'
 import { Fees } from './fees.js'
 import { Gateways } from './gateways.js'
 import { type AccountStatement, accountStatement, type TransactionStatus, transactionStatus } from './history.js'
-import { type Access, parseUrl } from './link.js'
+import { type Access, parseUrl, sharedAccess } from './link.js'
 import type { Network, Slot } from './network.js'
 import { Turns } from './pacing.js'
 import { Payer, type Payout, type PayoutOptions, type Payouts } from './payout.js'
@@ -36,7 +36,7 @@ const historyTurns = 8
 /** How many accounts' pipelines a client keeps, unless more have had open requests at once. */
 const maxPipelines = 1024
 
-/** The fields of `Access` apply to `gateways`, or to the gateway of the client's transport, and to no other node. */
+/** The fields of `Access` apply to `gateways`, or to the gateway of the client's transport. Other nodes get only a `dispatcher`. */
 export type KeelhaulConfig = Access & {
   /**
    * The gateways to call. A URL has the form `http://host:port`, may have a user, a password and a path for a reverse
@@ -176,10 +176,9 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
   refuseUnknown(config, ['gateways', 'settlement', 'fetchOptions', 'fetchFn', 'webSocketFn'])
   return (client: Pick<Client, 'account' | 'transport'>): { keelhaul: KeelhaulActions } => {
     const { transport } = client
-    const pool = config.gateways
-      ? new EndpointPool(config.gateways, config)
-      : new EndpointPool([gatewayOf(transport.url)], { fetchOptions: transport.fetchOptions, ...config }, transport)
-    const recordPool = config.settlement ? new EndpointPool(config.settlement) : pool
+    const access = config.gateways ? config : { ...config, fetchOptions: config.fetchOptions ?? transport.fetchOptions }
+    const pool = config.gateways ? new EndpointPool(config.gateways, access) : new EndpointPool([gatewayOf(transport.url)], access, transport)
+    const recordPool = config.settlement ? new EndpointPool(config.settlement, sharedAccess(access)) : pool
     const record = new SettlementRecord(recordPool)
     const turns = new Turns(maxBatches)
     const slotReads = new Turns(slotTurns)

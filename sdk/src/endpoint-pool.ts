@@ -1,7 +1,7 @@
 import { type Client, type Hex, sha256, stringToBytes } from 'viem'
 import { InvalidReceiptError, isBusy, isForGood, isReason, isWrongRequest, KeelhaulError, NetworkReplacedError, type Reason } from './errors.js'
 import { Return, Silences } from './failover.js'
-import { type Access, Link } from './link.js'
+import { type Access, Link, sharedAccess } from './link.js'
 import { Overflow } from './overflow.js'
 import { pacer, sleep, Turns } from './pacing.js'
 import { attemptTimeoutMs, post, StatusError, type Urgency } from './post.js'
@@ -136,7 +136,7 @@ export class EndpointPool {
       .map((url) => new URL(query, url))
       .filter((url) => url.protocol === 'https:' || url.protocol === first.protocol)
       .filter((url) => !given.some((known) => known.host === url.host))
-      .map(({ href }) => this.links.find(({ id }) => id === href) ?? new Link(href))
+      .map(({ href }) => this.links.find(({ id }) => id === href) ?? new Link(href, sharedAccess(this.access)))
     this.links = [...this.given, ...others]
     for (const link of this.links) link.bearerKey = bearerKey
     this.listedMs = performance.now()

@@ -14,6 +14,11 @@ export type Access = {
   webSocketFn?: ((url: string, headers: Record<string, string>) => WebSocket | Promise<WebSocket>) | undefined
 }
 
+/** Returns what every other node gets of it: in Node, the `dispatcher` that leads through an outgoing proxy. */
+export function sharedAccess({ fetchOptions = {} }: Access): Access {
+  return 'dispatcher' in fetchOptions ? { fetchOptions: { dispatcher: fetchOptions.dispatcher } as RequestInit } : {}
+}
+
 /** The statuses with which a proxy asks for credentials. */
 const denials = [401, 403, 407]
 

@@ -63,8 +63,8 @@ export type Payouts = {
   payouts: Payout[]
 }
 
-/** A result of `keelhaul_getPayouts`. From release 5 on, the nodes take a payout's tag, and find a payout by its nonce. */
-type LedgerAccount = Payouts & { hasRelease5: boolean; hasUsed: (nonce: bigint) => boolean }
+/** A result of `keelhaul_getPayouts`. */
+type LedgerAccount = Payouts & { hasUsed: (nonce: bigint) => boolean }
 
 /** Moves ether from the ledger to the chains. */
 export class Payer {
@@ -81,7 +81,7 @@ export class Payer {
   ) {}
 
   async payouts(address: Address): Promise<Payouts> {
-    const { hasRelease5: _, hasUsed: _hasUsed, ...account } = await this.account(address)
+    const { hasUsed: _, ...account } = await this.account(address)
     return account
   }
 
@@ -139,7 +139,7 @@ export class Payer {
     const message = { account: signer.address, nonce, chainId: chain.chainId, to, amount }
     const domain = { name: 'Keelhaul', version: '1', chainId: network.domain.chainId, salt: network.domain.salt }
     const signature = await signer.signTypedData({ domain, types, primaryType: 'Payout', message })
-    const isNew = options.nonce === undefined && account.hasRelease5
+    const isNew = options.nonce === undefined
     const tag = isNew ? BigInt(Math.floor(Math.random() * Number.MAX_SAFE_INTEGER)) + 1n : options.tag
     try {
       await this.send({ ...message, signature }, tag)
@@ -171,8 +171,7 @@ export class Payer {
   /** Returns the payout of an address whose nonce is below that of its account. */
   private async find(address: Address, account: LedgerAccount, nonce: bigint): Promise<Payout> {
     const hasNonce = (payout: Payout) => payout.nonce === nonce
-    let found = account.payouts.find(hasNonce)
-    if (account.hasRelease5) found ??= (await this.account(address, nonce)).payouts.find(hasNonce)
+    const found = account.payouts.find(hasNonce) ?? (await this.account(address, nonce)).payouts.find(hasNonce)
     if (found) return found
     throw new KeelhaulError('pruned', `pruned: the record is past nonce ${nonce}, and holds no payout with it; check the recipient before you pay anew`)
   }
@@ -261,8 +260,8 @@ function nonceIsTaken(nonce: bigint): KeelhaulError {
   return new KeelhaulError('nonce_too_low', `nonce_too_low: another payout has nonce ${nonce}, so this one was not made`)
 }
 
-function parseAccount(account: Wire<Payouts> & { release?: Hex; unusedNonces?: Hex[] }): LedgerAccount {
-  const { balance, paidOut, nonce, payouts, release, unusedNonces = [] } = account
+function parseAccount(account: Wire<Payouts> & { unusedNonces?: Hex[] }): LedgerAccount {
+  const { balance, paidOut, nonce, payouts, unusedNonces = [] } = account
   const hasUsed = (asked: bigint) => asked < BigInt(nonce) && !unusedNonces.some((unused) => BigInt(unused) === asked)
   const parse = (p: Wire<Payout>): Payout => ({
     hash: p.hash,
@@ -276,6 +275,5 @@ function parseAccount(account: Wire<Payouts> & { release?: Hex; unusedNonces?: H
     ...(p.tag && BigInt(p.tag) ? { tag: BigInt(p.tag) } : {}),
     ...(p.tagLost ? { tagLost: true } : {}),
   })
-  const hasRelease5 = Number(release) >= 5
-  return { balance: BigInt(balance), paidOut: BigInt(paidOut), nonce: BigInt(nonce), payouts: payouts.map(parse), hasRelease5, hasUsed }
+  return { balance: BigInt(balance), paidOut: BigInt(paidOut), nonce: BigInt(nonce), payouts: payouts.map(parse), hasUsed }
 }

@@ -2,7 +2,7 @@ import { keelhaulActions } from '@keelhaul/sdk'
 import assert from 'node:assert/strict'
 import { createHash } from 'node:crypto'
 import { test } from 'node:test'
-import { createClient, http } from 'viem'
+import { createClient, http, zeroAddress } from 'viem'
 import { toJson } from '../src/receipt.js'
 import { network } from './mock-network.js'
 import { serve } from './support.js'
@@ -28,6 +28,23 @@ test("calls carry the headers of the client's transport, and a listed gateway ge
       [passedOn, undefined],
     ])
   }
+})
+
+test("a listed gateway and a member get the transport's dispatcher, and none of its login", async (t) => {
+  const [dispatcher, seen] = [{}, [] as unknown[]]
+  t.mock.method(globalThis, 'fetch', async (url: string, init: { dispatcher: object; headers: Record<string, string> }) => {
+    const { hostname } = new URL(url)
+    seen.push([hostname, init.dispatcher === dispatcher, init.headers.authorization])
+    const result = { given: { ...network, gateways: ['http://listed'] }, listed: [], member: 0n }[hostname]
+    return new Response(`[{"id":0,"result":${toJson(result)}}]`)
+  })
+  const transport = http('http://desk:secret@given', { fetchOptions: { dispatcher } as RequestInit })
+  const { keelhaul } = createClient({ transport }).extend(keelhaulActions({ settlement: ['http://member'] }))
+  await keelhaul.getNetwork()
+  await keelhaul.getSlots() // Only the listed gateway answers with slots.
+  await keelhaul.getBalance({ address: zeroAddress })
+  const given = ['given', true, `Basic ${btoa('desk:secret')}`]
+  assert.deepEqual(seen.slice(0, 4), [given, given, ['listed', true, undefined], ['member', true, undefined]])
 })
 
 test('a listed gateway gets a Bearer key of any form, once a gateway has named it', async (t) => {
