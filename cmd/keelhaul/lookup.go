@@ -29,7 +29,7 @@ func (c *lookupCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if status == nil {
-		return fmt.Errorf("no node knows of a promise for %s; it has had none, or only one that is older than they keep", c.TxHash)
+		return fmt.Errorf("%s has no promise, or only one that is older than any node keeps", c.TxHash)
 	}
 	p := &status.Promise
 	if c.JSON {
