@@ -24,7 +24,7 @@ import (
 // a removed gateway is not accepted again (G32).
 // Guarantees under load: G32.
 func TestGatewaysComeAndGoAndNothingIsRefused(t *testing.T) {
-	s := underLoad(t, devnet.Options{Genesis: shortSlots})
+	s := busyUnderLoad(t, devnet.Options{Genesis: shortSlots})
 	before := nodesOf(t, s.Dir)
 	stolen := copyConfig(t, s.Config.Dir)
 

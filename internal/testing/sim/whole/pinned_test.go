@@ -20,8 +20,15 @@ func playPinned(t *testing.T, bug knownBug) func() error {
 // findPinned returns how a bug shows in its script, on the first of some networks where it does.
 func findPinned(t *testing.T, bug knownBug) error {
 	dependOnSources()
+	results := map[uint64]result{}
 	for seed := range pinnedNetworks {
-		_, r := playSeed(program, seed, fmt.Sprint(bug))
+		if _, isPlayed := results[seed]; !isPlayed { // It plays ahead, by half of what it has played, to use more cores.
+			playSeeds(program, seed, 1, min(1+seed/2, pinnedNetworks-seed), func(seed uint64, _ []byte, r result) bool {
+				results[seed] = r
+				return true
+			}, fmt.Sprint(bug))
+		}
+		r := results[seed]
 		if len(r.Violations) > 0 {
 			t.Fatalf("seed %d breaks %q: %s", seed, r.Violations[0].Rule, r.Violations[0].Text)
 		}
