@@ -1,6 +1,6 @@
 # 761. A client of release 1 stops when the list of chains changes
 
-- **State:** limit
+- **State:** fixed
 - **Found by:** reading the clients while the registry was built
 - **How it showed:** Both clients fetch the network every 10 s. Those of release 1 take any other list of chains for
   another network, and then fail every call. An independent check saw both do so. The old command connects each time, and
@@ -19,5 +19,4 @@
   cost.
 - **Test:** None. The fault is in released programs, and the project keeps no code for those of release 1. The changelog has the
   upgrade step.
-- **Limit:** A program that uses a Go or TypeScript client of release 1 must connect anew after a chain is added,
-  removed or given another gas limit, and after a long stop has left a gap in a chain's slots.
+- **Ended:** Release 6 no longer supports the clients of release 1, and its changelog says so.

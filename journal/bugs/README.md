@@ -507,7 +507,7 @@ The command removes the last three from a bug that is no longer open.
 | 483 | [A rolling restart of the members ends their wait for a lost block](483-rolling-restart-ends-the-wait.md) | fixed |
 | 484 | [Short stalls between the followers keep a leader that serves nobody](484-stalls-between-followers-keep-a-lagging-leader.md) | fixed |
 | 485 | [While the oracles are down, a client's feed takes the rate that its payments need](485-feed-takes-the-rate-in-an-outage.md) | fixed |
-| 486 | [At a gateway of an earlier version, a client has no feed](486-no-feed-at-an-older-gateway.md) | limit |
+| 486 | [At a gateway of an earlier version, a client has no feed](486-no-feed-at-an-older-gateway.md) | fixed |
 | 487 | [A newer disk that is put back while settlement waits loses its later blocks](487-put-back-disk-loses-later-blocks.md) | fixed |
 | 488 | [During an upgrade, a restart just after an override leaves no leader](488-no-leader-after-override-during-upgrade.md) | fixed |
 | 489 | [One paused gateway locks a Go process out of its balancer](489-stuck-handshakes-lock-out-a-process.md) | fixed |
@@ -541,7 +541,7 @@ The command removes the last three from a bug that is no longer open.
 | 701 | [A second recovery gives the sequence numbers and the eras of a lost settlement group again](701-second-recovery-repeats-numbers.md) | limit |
 | 730 | [A leader that has just been paused promises sealed blocks of a distant chain](730-old-report-of-a-distant-chain.md) | fixed |
 | 760 | [A wallet's call is told that it was refused, although it won a promise](760-refused-after-winning-a-promise.md) | fixed |
-| 761 | [A client of release 1 stops when the list of chains changes](761-old-clients-reject-changed-chains.md) | limit |
+| 761 | [A client of release 1 stops when the list of chains changes](761-old-clients-reject-changed-chains.md) | fixed |
 | 800 | [An edit of network.toml during an upgrade keeps the old release from starting](800-an-edit-closes-the-way-back.md) | fixed |
 | 801 | [A network with zones cannot get a gateway on a new host](801-no-gateway-on-a-new-host-of-a-zone.md) | fixed |
 | 802 | [After an outage of settlement, the node that lacks legs can win with its short block](802-short-block-wins-after-an-outage.md) | fixed |

@@ -164,7 +164,7 @@ type SettlementStatus struct {
 	// AnnouncedMs says that no later settlement block will make a payment or a change of a chain due by that time. Only
 	// a chain gets it. See DuePayments.
 	AnnouncedMs uint64 `pb:"137"`
-	// Members is the list of settlement's members. A member of release 1 sends none.
+	// Members is the list of settlement's members.
 	Members *ReplicaList `pb:"35"`
 	// RegistryVersion is the version of the list of chains after this block. Chains follows that list.
 	RegistryVersion uint64 `pb:"45"`
@@ -207,7 +207,7 @@ type ChainFinality struct {
 	AcceptedHash common.Hash `pb:"6"`
 	// CreditsAfter is the last block whose credits settlement has forgotten, although a book may lack them.
 	CreditsAfter promise.BlockNumber `pb:"105"`
-	// Due is sent only to the chain's own nodes, and not before release 3.
+	// Due is sent only to the chain's own nodes.
 	Due *DuePayments `pb:"106"`
 	// Surety is what is left of the chain's surety, or nil if it has never had one.
 	Surety *uint256.Int `pb:"107"`

@@ -51,10 +51,6 @@ type SequencedBatch struct {
 	Statements []byte            `pb:"3"` // one wire.AppendStatement for each promise
 }
 
-// SignatureTransfer asks a sequencer whether it has signed a promise, which the From of a WantSequenced names. If so, the
-// transfer has one KeptSignature.
-const SignatureTransfer = "signature"
-
 // A KeptSignature is what the receipts of a batch need besides its promises, which the record has. Sequencers store its
 // fields in this order.
 type KeptSignature struct {
@@ -71,7 +67,7 @@ type Signatures struct {
 }
 
 // ReceiptsTransfer answers many look-ups of a gateway at once. Its argument is a WantReceipts, and it has one FoundReceipt for
-// each search. A gateway of release 4 uses SequencedTransfer and SignatureTransfer for each look-up instead.
+// each search.
 const ReceiptsTransfer = "receipts"
 
 // MaxSearches is the most searches in a WantReceipts.

@@ -54,7 +54,7 @@ type Feed struct {
 func New(sequencers Fetcher) *Feed {
 	f := &Feed{advanced: make(chan struct{})}
 	f.sources.fetcher = sequencers
-	f.history.fetches, f.history.searches = fairqueue.NewQueue(maxFetches), fairqueue.NewQueue(maxSearches)
+	f.history.fetches = fairqueue.NewQueue(maxFetches)
 	f.questions.places = fairqueue.NewQueue(maxQuestions)
 	return f
 }

@@ -20,13 +20,13 @@ const (
 	batchOverhead = 256
 	// promisesPerRead is about how many promises of a page are encoded for a reader at once.
 	promisesPerRead = 96
-	// maxFetches bounds the transfers of pages that are under way, and maxSearches those of searchAlone.
-	maxFetches, maxSearches = 2, 16
+	// maxFetches bounds the transfers of pages that are under way.
+	maxFetches = 2
 )
 
 // history holds the pages that were fetched last. A page is a list of consecutive batches.
 type history struct {
-	fetches, searches *fairqueue.Queue
+	fetches *fairqueue.Queue
 
 	mu    sync.Mutex
 	pages []page // oldest first

@@ -3,7 +3,6 @@ package sequenced
 import (
 	"bufio"
 	"bytes"
-	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -16,8 +15,8 @@ import (
 // serveSearches serves protocol.ReceiptsTransfer. The silent sequencer is cut off from its leader.
 func (s *sequencers) serveSearches(name string, argument []byte, read func(*bufio.Reader) error) error {
 	var want protocol.WantReceipts
-	if err := protobuf.Decode(argument, &want); err != nil || s.isRelease4 {
-		return errors.New("no such transfer")
+	if err := protobuf.Decode(argument, &want); err != nil {
+		return err
 	}
 	s.with(func() { s.asked = append(s.asked, name) })
 	time.Sleep(50 * time.Millisecond)
@@ -31,7 +30,10 @@ func (s *sequencers) serveSearches(name string, argument []byte, read func(*bufi
 			found.Kept = &protocol.KeptSignature{First: b.Batch.FirstSequence, Count: batchSize, RootStart: [8]byte(b.Batch.Root[:])}
 			found.Kept.Signature = b.Signature
 		default:
-			found.IsSearched, found.Batches = true, []protocol.SequencedBatch{b}
+			found.IsSearched = true
+			for first := b.Batch.FirstSequence; first < search.End; first += batchSize {
+				found.Batches = append(found.Batches, batchAt(first))
+			}
 		}
 		protobuf.Write(&out, &found)
 	}

@@ -3,14 +3,12 @@ package sequenced
 import (
 	"bufio"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 )
 
@@ -33,16 +31,15 @@ type questions struct {
 	isRunning bool
 }
 
-// A question is one search. Its round owns found and wasHeard until done is closed.
+// A question is one search. Its round owns found until done is closed.
 type question struct {
 	ctx  context.Context
 	want protocol.WantSequenced
 	// takesKept says that a kept signature settles it.
 	takesKept bool
 
-	found    protocol.FoundReceipt
-	wasHeard bool
-	done     chan struct{}
+	found protocol.FoundReceipt
+	done  chan struct{}
 }
 
 func (q *question) isSettled() bool {
@@ -61,25 +58,10 @@ func (f *Feed) search(ctx context.Context, want protocol.WantSequenced, takesKep
 		await(ctx, q.done)
 		return ctx.Err()
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		return protocol.FoundReceipt{}
-	case !q.wasHeard:
-		return f.searchAlone(ctx, want)
 	}
 	return q.found
-}
-
-// searchAlone is search for an upgrade, in which no sequencer may know protocol.ReceiptsTransfer yet.
-func (f *Feed) searchAlone(ctx context.Context, want protocol.WantSequenced) (found protocol.FoundReceipt) {
-	err := f.history.searches.Do(ctx, func() error {
-		return f.fetch(ctx, want, func(m *protocol.Sequenced) error {
-			found.Batches = append(found.Batches, m.Batches...)
-			return nil
-		})
-	})
-	found.IsSearched, found.IsPruned = err == nil, errors.Is(err, refusal.Pruned)
-	return found
 }
 
 func (f *Feed) enqueue(q *question) {
@@ -143,7 +125,7 @@ func (s *sources) askAll(from string, unanswered []*question) (open []*question,
 			hasFailed = hasFailed || !found.IsSearched && !found.IsPruned
 			q := unanswered[0]
 			found.IsPruned = found.IsPruned || q.found.IsPruned
-			if q.found, q.wasHeard = found, true; q.isSettled() {
+			if q.found = found; q.isSettled() {
 				close(q.done)
 			} else {
 				open = append(open, q)

@@ -37,7 +37,6 @@ type sequencers struct {
 	silent       string
 	asked        []string // for each transfer
 	open         int
-	isRelease4   bool
 }
 
 // play runs a test on a clock of its own.
@@ -242,7 +241,7 @@ func TestAFilteredReaderLearnsHowFarItHasCome(t *testing.T) {
 func TestASearchAtASilentSequencerHoldsNoTurn(t *testing.T) {
 	play(t, func(t *testing.T, s *sequencers) {
 		s.promise(10)
-		s.with(func() { s.silent, s.isRelease4 = s.ranked(time.Now())[0].name, true })
+		s.with(func() { s.silent = s.ranked(time.Now())[0].name })
 		turns := fairqueue.NewScheduler(1)
 		searcher, other := turns.NewTask(fairqueue.Flow{Client: 1}), turns.NewTask(fairqueue.Flow{Client: 2})
 		searcher.Resume()

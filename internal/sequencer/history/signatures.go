@@ -2,11 +2,9 @@ package history
 
 import (
 	"context"
-	"io"
 	"path/filepath"
 	"sync"
 
-	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -39,12 +37,6 @@ func (s *Streamer) KeepSignatures(n *node.Node) (stop func()) {
 		},
 	}
 	s.signer.Kept = kept
-	offerGateways(n.Transport, protocol.SignatureTransfer, func(want protocol.WantSequenced, w io.Writer) error {
-		if found := kept.Find(want.From); found != nil {
-			return protobuf.Write(w, found)
-		}
-		return nil
-	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var writer sync.WaitGroup
 	writer.Go(func() { kept.Run(ctx, n.Logger) })
