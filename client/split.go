@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -45,16 +48,28 @@ func (c *Client) locate(ctx context.Context, tx *types.Transaction) (map[string]
 	if !known {
 		return nil, fmt.Errorf("%w: the transaction is for chain %s", ErrUnknownChain, tx.ChainId())
 	}
-	var included *struct{ BlockNumber, TransactionIndex hexutil.Uint64 }
-	accept := func(text json.RawMessage) error { return json.Unmarshal(text, &included) }
-	if err := c.gateways.callOne(ctx, chainRead(chain.Name, "eth_getTransactionReceipt"), accept, tx.Hash()); err != nil {
+	raw, err := rawOf(tx)
+	if err != nil {
 		return nil, err
 	}
-	if included == nil {
-		return nil, fmt.Errorf("%w: transaction %s is in no block of %s", ErrNoSplit, tx.Hash(), chain.Name)
+	var included *struct{ BlockNumber, TransactionIndex hexutil.Uint64 }
+	accept := func(text json.RawMessage) error { return json.Unmarshal(text, &included) }
+	err = c.gateways.callOne(ctx, chainRead(chain.Name, "eth_getTransactionReceipt"), accept, tx.Hash())
+	if err != nil && !errors.Is(err, ErrPruned) {
+		return nil, err
+	} else if included != nil {
+		return map[string]any{"tx": raw, "blockNumber": included.BlockNumber, "position": included.TransactionIndex}, nil
 	}
-	raw, err := rawOf(tx)
-	return map[string]any{"tx": raw, "blockNumber": included.BlockNumber, "position": included.TransactionIndex}, err
+	// An archive has a transaction's promise for longer than its chain has the block.
+	status, errOfStatus := c.TransactionStatus(ctx, tx.Hash())
+	if errOfStatus != nil && !errors.Is(errOfStatus, ErrPruned) {
+		return nil, errOfStatus
+	} else if status == nil {
+		return nil, cmp.Or(err, fmt.Errorf("%w: transaction %s is in no block of %s", ErrNoSplit, tx.Hash(), chain.Name))
+	}
+	legs := status.Promise.Legs
+	leg := legs[slices.IndexFunc(legs, func(leg promise.Leg) bool { return leg.TxHash == tx.Hash() })]
+	return map[string]any{"tx": raw, "blockNumber": hexutil.Uint64(leg.BlockNumber), "position": hexutil.Uint64(leg.Position)}, nil
 }
 
 func rawOf(tx *types.Transaction) (hexutil.Bytes, error) {

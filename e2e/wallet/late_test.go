@@ -41,9 +41,9 @@ func hexOf(t *testing.T, tx *types.Transaction) string {
 	return hexutil.Encode(encoded)
 }
 
-// TestOldReceiptsAndSplitsArePaidFromAnArchive claims, with the command and with both clients, long after every member has
-// pruned the blocks (G37, G48).
-// Guarantees: G37.
+// TestOldReceiptsAndSplitsArePaidFromAnArchive claims, with the command and with both clients, long after the chain and every
+// member have pruned the blocks (G37, G48).
+// Guarantees: G37, G48.
 func TestOldReceiptsAndSplitsArePaidFromAnArchive(t *testing.T) {
 	t.Parallel()
 	harness.InstallNodeModules(t, root)
@@ -76,10 +76,15 @@ func TestOldReceiptsAndSplitsArePaidFromAnArchive(t *testing.T) {
 	must(t, err)
 	bundle, err := (&client.Request{Txs: txs, Options: options}).Bundle()
 	must(t, err)
-	split := map[string]any{
-		"tx": hexOf(t, txs[0]), "bundle": hexutil.Bytes(bundle.AppendPacked(nil)),
-		"blockNumber": hexutil.Uint64(alone.Promise.Legs[0].BlockNumber), "position": hexutil.Uint64(alone.Promise.Legs[0].Position),
+	var filling *client.Future
+	for filler, i := c.Pipeline(ctx, newUser(t, network).key), 0; i < 1000; i++ { // Only whole files are pruned.
+		filling = filler.Send(client.Options{}, client.Call{Chain: "ferrow"})
 	}
+	_, err = filling.Wait()
+	must(t, err)
+	awaitWithin(t, 3*time.Minute, "the chain has pruned the leg", func() bool {
+		return errors.Is(jsonrpc.Call(ctx, network.Gateway(0)+"/chain/ferrow", nil, "eth_getTransactionReceipt", txs[0].Hash()), refusal.Pruned)
+	})
 	hidden := func(position promise.Position) (r *promise.Receipt, text, file string) {
 		r, file = harness.HiddenLike(t, network.Dir, alone, position), filepath.Join(t.TempDir(), "receipt.json")
 		encoded, err := json.Marshal(r)
@@ -106,7 +111,8 @@ func TestOldReceiptsAndSplitsArePaidFromAnArchive(t *testing.T) {
 			t.Errorf("the SDK gets %s", out)
 		}
 		run(t, harness.Binary, "claim", "--url", network.Gateway(0), third)
-		must(t, jsonrpc.Call(ctx, network.Gateway(0), nil, "keelhaul_reportSplit", split))
+		must(t, c.ReportSplit(ctx, bundle, txs[0], nil))
+		run(t, "node", "e2e/wallet/split.js", network.Gateway(1), options.Penalty.String(), hexOf(t, txs[0]), hexOf(t, txs[1]))
 	}
 
 	// While the operator's archive is away, nobody says that a receipt has lapsed, and the outsider's will do.

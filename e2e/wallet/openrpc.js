@@ -100,7 +100,7 @@ const honest = await keelhaul.getReceipt({ requestId: promise.requestId })
 const lie = { ...honest.promise, legs: [{ ...honest.promise.legs[0], txHash: zeroHash }] }
 const batch = { ...honest.batch, root: hashPromise(lie) }
 const signature = await privateKeyToAccount(signerKey).sign({ hash: hashBatch((await keelhaul.getNetwork()).domain, batch) })
-await call('keelhaul_claim', serializeReceipt(honest))
+await call('keelhaul_claim', serializeReceipt(honest), [])
 await call('keelhaul_reportConflict', serializeReceipt(honest), serializeReceipt({ promise: lie, batch, proof: [], signature }), account.address)
 while (notifications.at(-1).status !== 'broken') await receive()
 await call('keelhaul_getVerdicts', notifications.at(-1).settlementBlock)

@@ -35,8 +35,8 @@ func SubmitTimeout(g *genesis.Genesis) time.Duration {
 type actionAPI struct {
 	store   *verdictstore.Store
 	queries *query.Service
-	// oracles are asked for the excerpts of blocks that this member lacks.
-	oracles query.Caller
+	// keepers are asked for the excerpts of blocks that this member lacks.
+	keepers query.Caller
 	timeout time.Duration // see SubmitTimeout
 	// forward passes an action to the leader. The action may be lost on the way.
 	forward func(context.Context, *protocol.ForwardedAction)
@@ -149,7 +149,7 @@ func (api *actionAPI) submit(ctx context.Context, action *record.Action) error {
 	isForwarded := false
 	for round := 0; ; round++ {
 		head := api.store.Head()
-		done, err := api.queries.CheckWithExcerpts(ctx, action, api.oracles)
+		done, err := api.queries.CheckWithExcerpts(ctx, action, api.keepers)
 		switch {
 		case err == nil && done:
 			return nil

@@ -126,7 +126,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		return queries.Healthy() && own.canVouch() && hasCopies, status
 	}
 	api := &actionAPI{store: store, queries: queries, timeout: SubmitTimeout(n.Net.Genesis)}
-	api.oracles = query.Oracles(n.Net)
+	api.keepers = query.Keepers(n.Net)
 	api.forward = func(ctx context.Context, action *protocol.ForwardedAction) {
 		_ = n.PublicCall(ctx, func() { // The action API forwards a lost action again.
 			if leader := log.Leader(); leader == n.Name {

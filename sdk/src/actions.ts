@@ -197,6 +197,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
     const services = { pool, gateways, fees, record }
     const replacerOf = async (txs: readonly Hex[], account: LocalAccount | undefined) =>
       new Replacer(services, localAccount(account, 'cancel and replace need a local account'), await watchOf(services, txs))
+    const findPromise = (hash: Hash) => readHistory(() => transactionStatus(pool, gateways, hash))
     const keelhaul: KeelhaulActions = {
       getNetwork: () => gateways.network(),
       getSlots: () => slotReads.take(() => gateways.slots()),
@@ -225,7 +226,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       getVerdict: withReason(({ receipt }) => record.verdict(receipt), ['receipt']),
       waitForVerdict: withReason((p) => record.waitForVerdict(p.receipt, p.signal), ['receipt', 'signal']),
       claim: withReason(({ receipt }) => record.claim(receipt), ['receipt']),
-      reportSplit: withReason(async (p) => reportSplit(pool, recordPool, await gateways.network(), p), ['tx', 'bundle', 'otherTx', 'replacement']),
+      reportSplit: withReason(async (p) => reportSplit(pool, recordPool, await gateways.network(), findPromise, p), ['tx', 'bundle', 'otherTx', 'replacement']),
       getBalance: withReason(({ address }) => record.balance(address), ['address']),
       payout: withReason(
         ({ account, ...options }) => payer.payout(localAccount(account, 'payout needs a local account'), options),
@@ -233,7 +234,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       ),
       waitForPayout: withReason((p) => payer.wait(p.payout, p.signal), ['payout', 'signal']),
       getPayouts: withReason(({ address }) => payer.payouts(address), ['address']),
-      getTransactionStatus: withReason(({ hash }) => readHistory(() => transactionStatus(pool, gateways, hash)), ['hash']),
+      getTransactionStatus: withReason(({ hash }) => findPromise(hash), ['hash']),
       getStatement: withReason((p) => readHistory(() => accountStatement(pool, p.beneficiary, p.since)), ['beneficiary', 'since']),
       sequenced: (filter = {}) => streamWithReason(sequenced(pool, gateways, record, filter), filter, ['chainId', 'verify']),
       watchPromises: (filter = {}) => streamWithReason(record.promises(filter), filter),

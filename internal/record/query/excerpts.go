@@ -17,7 +17,7 @@ import (
 // This file finds the excerpts that a late claim or split needs, so that its sender need not.
 
 const (
-	// excerptHedgeDelay is how long a member waits for one oracle's excerpt before it asks the next too.
+	// excerptHedgeDelay is how long a member waits for one node's excerpt before it asks the next too.
 	excerptHedgeDelay = 300 * time.Millisecond
 	// excerptTimeout leaves the rest of a relayed call's time for the action to reach a block.
 	excerptTimeout = 3 * time.Second
@@ -28,9 +28,10 @@ type Caller interface {
 	Call(ctx context.Context, result any, method string, params ...any) error
 }
 
-// Oracles returns a Caller of a network's oracles, any of which may be an archive.
-func Oracles(network *config.Network) Caller {
-	return jsonrpc.NewHedgedCaller(excerptHedgeDelay, network.CallURLs(config.Oracle))
+// Keepers returns a Caller of all nodes that keep a network's record. Each prunes in its own time, and any oracle may be an archive.
+func Keepers(network *config.Network) Caller {
+	oracles, members := network.CallURLs(config.Oracle), network.CallURLs(config.Settlement)
+	return jsonrpc.NewHedgedCaller(excerptHedgeDelay, func() []string { return slices.Concat(oracles(), members()) })
 }
 
 // getExcerpt answers keelhaul_getExcerpt. The path ends at a peak of the given block or, if that is later, of the node's last.
@@ -99,7 +100,7 @@ func (q *Service) findExcerpt(ctx context.Context, subject record.Subject, other
 	case isAllPruned(err):
 		return nil, ownErr
 	}
-	return nil, refusal.Unavailable.Because("this member lacks an old block, and an oracle that may have it does not answer")
+	return nil, refusal.Unavailable.Because("this member lacks an old block, and a node that may have it does not answer")
 }
 
 // isAllPruned reports whether err, or each of the errors that it joins, is refusal.Pruned.
