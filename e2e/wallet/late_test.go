@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/e2e/harness"
@@ -33,12 +32,6 @@ func injectInto(t *testing.T, network *harness.Network, do, target string) (undo
 	_, end, err := network.Inject(t.Context(), devnet.Fault{Do: do, Target: target})
 	must(t, err)
 	return func() { must(t, end(t.Context())) }
-}
-
-func hexOf(t *testing.T, tx *types.Transaction) string {
-	encoded, err := tx.MarshalBinary()
-	must(t, err)
-	return hexutil.Encode(encoded)
 }
 
 // TestOldReceiptsAndSplitsArePaidFromAnArchive claims, with the command and with both clients, long after the chain and every
@@ -69,12 +62,10 @@ func TestOldReceiptsAndSplitsArePaidFromAnArchive(t *testing.T) {
 
 	c, err := client.Dial(ctx, network.Gateway(0))
 	must(t, err)
-	txs, options := refusedBundle(t, c, victim)
-	alone, err := c.Promise(ctx, txs[:1], client.Options{})
+	refused := sendRefusedBundle(t, c, victim)
+	alone, err := c.Promise(ctx, refused.Txs[:1], client.Options{})
 	must(t, err)
 	verdict, err := c.WaitVerdict(ctx, alone)
-	must(t, err)
-	bundle, err := (&client.Request{Txs: txs, Options: options}).Bundle()
 	must(t, err)
 	var filling *client.Future
 	for filler, i := c.Pipeline(ctx, newUser(t, network).key), 0; i < 1000; i++ { // Only whole files are pruned.
@@ -83,7 +74,7 @@ func TestOldReceiptsAndSplitsArePaidFromAnArchive(t *testing.T) {
 	_, err = filling.Wait()
 	must(t, err)
 	awaitWithin(t, 3*time.Minute, "the chain has pruned the leg", func() bool {
-		return errors.Is(jsonrpc.Call(ctx, network.Gateway(0)+"/chain/ferrow", nil, "eth_getTransactionReceipt", txs[0].Hash()), refusal.Pruned)
+		return errors.Is(jsonrpc.Call(ctx, network.Gateway(0)+"/chain/ferrow", nil, "eth_getTransactionReceipt", refused.Txs[0].Hash()), refusal.Pruned)
 	})
 	hidden := func(position promise.Position) (r *promise.Receipt, text, file string) {
 		r, file = harness.HiddenLike(t, network.Dir, alone, position), filepath.Join(t.TempDir(), "receipt.json")
@@ -104,6 +95,9 @@ func TestOldReceiptsAndSplitsArePaidFromAnArchive(t *testing.T) {
 	_, second, _ := hidden(101)
 	_, _, third := hidden(102)
 	for range 2 {
+		// The split comes first, since the hidden receipts have its transaction at other positions.
+		must(t, c.ReportSplit(ctx, refused.bundle, refused.Txs[0], nil))
+		refused.reportBySDK(t, network)
 		if verdict, err := c.WaitVerdict(ctx, first); err != nil || verdict.Status != client.Broken {
 			t.Fatalf("the Go client gets %+v, %v", verdict, err)
 		}
@@ -111,8 +105,6 @@ func TestOldReceiptsAndSplitsArePaidFromAnArchive(t *testing.T) {
 			t.Errorf("the SDK gets %s", out)
 		}
 		run(t, harness.Binary, "claim", "--url", network.Gateway(0), third)
-		must(t, c.ReportSplit(ctx, bundle, txs[0], nil))
-		run(t, "node", "e2e/wallet/split.js", network.Gateway(1), options.Penalty.String(), hexOf(t, txs[0]), hexOf(t, txs[1]))
 	}
 
 	// While the operator's archive is away, nobody says that a receipt has lapsed, and the outsider's will do.
@@ -123,7 +115,7 @@ func TestOldReceiptsAndSplitsArePaidFromAnArchive(t *testing.T) {
 	}
 	run(t, harness.Binary, "claim", "--url", network.Gateway(0), "--archive", "http://"+free.Addr().String(), file)
 	want := new(big.Int).Mul(alone.Promise.Penalty.ToBig(), big.NewInt(4))
-	if paid, err := c.Balance(ctx, victim.address); err != nil || paid.Cmp(want.Add(want, options.Penalty)) != 0 {
+	if paid, err := c.Balance(ctx, victim.address); err != nil || paid.Cmp(want.Add(want, refused.Options.Penalty)) != 0 {
 		t.Errorf("%v wei are paid, and not %v: %v", paid, want, err)
 	}
 }
@@ -149,7 +141,7 @@ func TestASplitAcrossAnOverrideIsPaidOnce(t *testing.T) {
 	ctx, victim := t.Context(), newUser(t, network)
 	c, err := client.Dial(ctx, network.Gateway(0))
 	must(t, err)
-	txs, options := refusedBundle(t, c, victim)
+	refused := sendRefusedBundle(t, c, victim)
 	first, err := c.Pipeline(ctx, newUser(t, network).key).Send(client.Options{}, client.Call{Chain: "ferrow"}).Wait()
 	must(t, err)
 	_, err = c.WaitVerdict(ctx, first) // The chain has now heard of settlement, and goes on without it.
@@ -158,7 +150,7 @@ func TestASplitAcrossAnOverrideIsPaidOnce(t *testing.T) {
 	for _, name := range network.Config.Names(config.Settlement) {
 		resume = append(resume, injectInto(t, network, "kill", name))
 	}
-	lost, err := c.Promise(ctx, txs[:1], client.Options{})
+	lost, err := c.Promise(ctx, refused.Txs[:1], client.Options{})
 	must(t, err)
 	awaitWithin(t, time.Minute, "the leg is sealed", func() bool {
 		var status struct{ Sealed promise.BlockNumber }
@@ -187,17 +179,14 @@ func TestASplitAcrossAnOverrideIsPaidOnce(t *testing.T) {
 	receipt, _ := next.Wait()
 	_, err = c.WaitVerdict(ctx, receipt)
 	must(t, err)
-	bundle, err := (&client.Request{Txs: txs, Options: options}).Bundle()
-	must(t, err)
-	if err := c.ReportSplit(ctx, bundle, txs[0], nil); !errors.Is(err, client.ErrNoSplit) {
+	if err := c.ReportSplit(ctx, refused.bundle, refused.Txs[0], nil); !errors.Is(err, client.ErrNoSplit) {
 		t.Errorf("without the replacement, the report gets %v", err)
 	}
 	replacement := next.Txs()[1]
-	run(t, harness.Binary, "report-split", "--url", network.Gateway(0), "--tx", hexOf(t, txs[0]), "--tx", hexOf(t, txs[1]),
-		"--penalty", "0.01", "--replacement", hexOf(t, replacement))
-	must(t, c.ReportLostSplit(ctx, bundle, txs[0], txs[1], replacement))
-	run(t, "node", "e2e/wallet/split.js", network.Gateway(1), options.Penalty.String(), hexOf(t, txs[0]), hexOf(t, txs[1]), hexOf(t, replacement))
-	if paid, err := c.Balance(ctx, victim.address); err != nil || paid.Cmp(options.Penalty) != 0 {
+	refused.reportByCommand(t, network, "--replacement", hexOf(t, replacement))
+	must(t, c.ReportLostSplit(ctx, refused.bundle, refused.Txs[0], refused.Txs[1], replacement))
+	refused.reportBySDK(t, network, hexOf(t, replacement))
+	if paid, err := c.Balance(ctx, victim.address); err != nil || paid.Cmp(refused.Options.Penalty) != 0 {
 		t.Errorf("%v wei are paid: %v", paid, err)
 	}
 }

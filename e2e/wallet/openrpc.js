@@ -72,6 +72,7 @@ await call('keelhaul_getReceipt', promise.requestId, 'latest')
 
 await call('keelhaul_getTransactionStatus', promise.legs[0].txHash)
 await call('keelhaul_getTransactionStatus', promise.requestId)
+await call('keelhaul_getTransactionStatus', promise.legs[0].txHash, { exact: true })
 const sequenced = await call('keelhaul_subscribe', 'sequenced', { chainId: chains[1].chainId, from: promise.sequence, progress: true })
 while (!notifications.some((n) => n.signature) || !notifications.some((n) => n.next)) await receive()
 await call('keelhaul_unsubscribe', sequenced)

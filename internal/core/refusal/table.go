@@ -198,7 +198,7 @@ var reasons = [Count]struct {
 	},
 	NoSplit: {
 		"no_split", WrongState,
-		"the record shows no split to pay for; report a bound transaction soon after its block is final",
+		"the record shows no split to pay for; report a bound transaction once its block is final",
 		"The record does not show that the transaction was [included without its bundle](record.md#splits), or not yet.",
 	},
 	UnauthorizedBeneficiary: {
