@@ -79,3 +79,45 @@ func TestAPublicNetworkNeitherMakesNorLosesEther(t *testing.T) {
 	succeeds(t, "payout", "--chain", "skerry", "--amount", "120", "--key", key, "--url", g.url, "--wait")
 	equal(t, "what Alice has paid out", onSkerry(), ether(120).String())
 }
+
+// Quay leaves after the last backup, and Alice pays a part of her balance there out to Ferrow. Then the record is lost. Ferrow's
+// disk has the whole removal. Without that disk, Quay has never left.
+//
+// Guarantees: G51.
+func TestARemovalOutlivesTheRecordWhollyOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	dir, port := harness.Reserve(t)
+	n, alice := harness.ByHand(t, dir), new(gateway).newAccount()
+	network := initOnLoopback(t, nil, devnet.ConfigDir(dir), port,
+		"--chain", "ferrow:7001:500", "--chain", "quay:7002:500", "--alloc", alice.address.Hex()+"=100")
+	url, member := network.Of(config.Gateway)[0].URL(), network.Of(config.Settlement)[0].URL()
+	key, backup := hex.EncodeToString(crypto.FromECDSA(alice.key)), filepath.Join(t.TempDir(), "backup")
+	wantEther := func(inLedger, onFerrow int64) {
+		t.Helper()
+		equal(t, "Alice's ether in the ledger", call[*hexutil.Big](t, member, "keelhaul_getBalance", alice.address).ToInt().String(),
+			ether(inLedger).String())
+		equal(t, "Alice's ether on Ferrow", call[*hexutil.Big](t, url+"/chain/ferrow", "eth_getBalance", alice.address, "latest").ToInt().String(),
+			ether(onFerrow).String())
+	}
+	n.Start()
+	n.Run("backup --out", backup)
+	n.Run("admin remove-chain quay")
+	n.Stop("quay")
+	succeeds(t, "payout", "--chain", "ferrow", "--amount", "60", "--key", key, "--url", url, "--wait")
+	n.Stop(n.Running()...)
+	whole, none := filepath.Join(t.TempDir(), "whole"), filepath.Join(t.TempDir(), "none")
+	n.Run("recover apply --successor --lose-chain-blocks --out", whole, backup, devnet.DataDir(dir, "ferrow"))
+	n.Run("recover apply --successor --lose-chain-blocks --out", none, backup)
+
+	n.MoveTo(whole)
+	n.Start()
+	wantEther(40, 160)
+	fails(t, "was removed", n.Args("admin remove-chain quay")...)
+	n.Stop(n.Running()...)
+
+	n.MoveTo(none)
+	n.Start()
+	wantEther(0, 100)
+	n.Run("admin remove-chain quay")
+	wantEther(100, 100)
+}

@@ -67,6 +67,12 @@ func (p *Plan) covers(chain int) func(*protocol.Header) bool {
 	}
 }
 
+// errNoCashbook is the error for disks from before release 6 that disagree on a chain's payouts.
+func errNoCashbook(chain string) error {
+	return fmt.Errorf("the surviving record and %s disagree on its payouts, and these disks have no cashbook, which release 6 "+
+		"begins; look for later disks, or recover with the program of release 5, and upgrade its successor", chain)
+}
+
 // checkCovered notes the chains that have payouts which no cashbook has. Before release 6 no disk had to keep one.
 func (p *Plan) checkCovered() error {
 	for chain, c := range p.rules().Running {
@@ -74,8 +80,7 @@ func (p *Plan) checkCovered() error {
 			continue
 		}
 		if max(p.record.state.Release(), p.record.notes.Release) < genesis.Release6 {
-			return fmt.Errorf("%s has credited payouts that the surviving record lacks, and these disks have no cashbook, which "+
-				"release 6 begins; look for a later record, or recover with the program of release 5, and upgrade its successor", c.Name)
+			return errNoCashbook(c.Name)
 		}
 		p.undoesFinality = true
 		p.loss("the blocks of %s after %d, which credit payouts that no intact cashbook has; any disk of a member or of a chain may "+
@@ -114,8 +119,11 @@ func (p *Plan) depositsOf(transfers []salvage.Transfer) (deposits []transit.Tran
 }
 
 // noteEther says what becomes of a chain's ether.
-func (p *Plan) noteEther(chain int, o transit.Outcome) {
+func (p *Plan) noteEther(chain int, o transit.Outcome) error {
 	name := p.rules().Chains[chain].Name
+	if o.Unlogged > 0 && p.record.state.Release() < genesis.Release6 {
+		return errNoCashbook(name)
+	}
 	if o.Repeated > 0 {
 		p.term("has %s credit %d undone payouts again", name, o.Repeated)
 	}
@@ -135,4 +143,5 @@ func (p *Plan) noteEther(chain int, o transit.Outcome) {
 		p.loss("%d payouts from before release 6 that undone blocks of %s had credited: no cashbook says whose they were, so look for "+
 			"a later copy of that chain", o.Unlogged, name)
 	}
+	return nil
 }

@@ -2,18 +2,21 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/chain/store"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
@@ -135,5 +138,49 @@ func TestAnEVMChainsOpenLegsBehindALostDepositAreCarriedIfTheyArePaidFor(t *test
 		if successor.EndBlock(); isCarried && weiOf(successor.Ledger.Bond) != weiOf(*g.Bond)+40 {
 			t.Errorf("the bond is %d wei", &successor.Ledger.Bond)
 		}
+	}
+}
+
+// Quay's blocks are lost. They have credited more payouts than release 5 has kept in a successor, or by the upgrade.
+func TestUndonePayoutsFromBeforeTheLogAreNeverLostInSilence(t *testing.T) {
+	for _, isUpgraded := range []bool{false, true} {
+		g := rulestest.SmallGenesis()
+		g.Release = genesis.Release5
+		w := worldOf(t, rulestest.NewGame(t, g, t.TempDir()), members)
+		w.PayBob(rulestest.Quay, 100)
+		for nonce := range uint64(20) {
+			payout := w.PayoutOf(nonce, rulestest.Quay, 2)
+			w.EndBlock(payout)
+			w.SealPayouts(rulestest.Quay, nonce, payout)
+		}
+		w.EndBlock()
+		if w.Transit.Earlier = nil; isUpgraded {
+			w.Body.MayStart = genesis.Release6
+			w.EndBlock(w.OperatorTxOf(record.StartRelease, uint64(genesis.Release6), common.Address{}))
+		}
+		w.states = append(make([][]byte, w.Height), w.Checkpoint())
+		w.putRecord(w.Height, "oracle")
+		p, err := w.planWith(func(*Survey) {})
+		want := map[bool]string{false: "the program of release 5", true: "4 payouts from before release 6"}[isUpgraded]
+		if !strings.Contains(fmt.Sprint(p, err), want) {
+			t.Errorf("got %v and %v, want %q", p, err, want)
+		}
+	}
+}
+
+func TestASuccessorHasTheChainsAndSignersThatOnlyTheCashbookKnows(t *testing.T) {
+	w := newWorld(t, members...)
+	w.putRecord(height, "oracle")
+	w.putFerrow(height)
+	_, err := config.Create(w.path(configDir), rulestest.SmallGenesis(), w.network().Topology) // for its authority
+	w.must(err)
+	skerry := w.AddSkerry()
+	w.PayBob(rulestest.Quay, 100)
+	w.EndBlock(w.PayoutOf(0, skerry, 30), w.OperatorTxOf(record.AddSigner, 0, rulestest.AddressOf(rulestest.UnlistedKey)))
+	p, err := w.planWith(func(s *Survey) { s.cashbook = &pagestore.Run{Pages: w.Pages, Last: w.LastPage, Height: w.Height} })
+	w.must(err)
+	successor := rulestest.NewGame(t, p.next.Genesis, t.TempDir())
+	if pending, paid := successor.Transit.Chains[skerry].InFlight(), w.paidFor(successor, rulestest.UnlistedKey, 7); pending.Uint64() != 30 || paid != 7 {
+		t.Errorf("%d wei are pending on the added chain, and %d are paid for the added signer's receipt", &pending, paid)
 	}
 }

@@ -350,6 +350,13 @@ func (e *economy) endBlock() {
 		e.pages = append(e.pages, e.keepPage(e.Page()))
 	}
 	e.reckon(&before, surety, verdicts)
+	if e.Height%4 == 0 { // A member that has just restarted must get the same page.
+		restarted, err := rules.Restore(e.Config, before.checkpoint)
+		rulestest.Must(e.t, err)
+		if _, err = restarted.ApplyBlock(e.Blocks[e.Height-1], e.Store); err != nil || restarted.LastPage != e.LastPage {
+			e.t.Fatalf("after a restart, block %d yields another page, or fails: %v", e.Height, err)
+		}
+	}
 	e.remember()
 }
 

@@ -3,8 +3,10 @@ package archive
 import (
 	"compress/gzip"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
@@ -13,13 +15,17 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
+	"github.com/keelhaul/keelhaul/internal/record/query"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore/storetest"
 )
 
 // recordedSuccessors holds successors that release 5 (commit 3f7daad9) has made and judged. Their inheritances have advances,
@@ -88,7 +94,7 @@ func TestARecoveryPassesOnWhatRelease5HasLeftUnsettled(t *testing.T) {
 		state := rules.NewState(s.Genesis)
 		_, err := state.AdoptCashbook(g.Pages)
 		must(t, err)
-		remains := &rules.Remains{First: 1, NoteEther: func(int, transit.Outcome) {}}
+		remains := &rules.Remains{First: 1, NoteEther: func(int, transit.Outcome) error { return nil }}
 		for chain, c := range g.Transit.Chains {
 			survivor := &transit.Survivor{Head: g.Headers[chain], Proven: g.Headers[chain].Number}
 			survivor.Head.Payments = (&payments.Payments{PayoutCount: c.Credited}).Encode()
@@ -102,6 +108,44 @@ func TestARecoveryPassesOnWhatRelease5HasLeftUnsettled(t *testing.T) {
 		if got, want := unsettled(in.Transit, &in.Ledger), unsettled(g.Transit, g.Ledger); got != want {
 			t.Errorf("%s: got\n%s\nwant\n%s", s.Name, got, want)
 		}
+	}
+}
+
+func TestAVerdictsEventCountsWhatRelease5HasPresumedPaid(t *testing.T) {
+	presumed := 0
+	for _, s := range readSuccessors(t) {
+		g := rulestest.NewGame(t, s.Genesis, t.TempDir())
+		penalties := map[common.Hash]uint64{}
+		for _, encoded := range s.Blocks {
+			b, err := record.Decode(encoded)
+			must(t, err)
+			verdicts, err := g.ApplyBlock(b, g.Store)
+			must(t, errors.Join(err, g.Store.Append(b, verdicts)))
+			g.Blocks = append(g.Blocks, b)
+			for p := range b.Claims {
+				penalties[p.Hash()] = p.Penalty.Uint64()
+			}
+		}
+		if presumed += len(g.Presumed); len(g.Presumed) == 0 || g.Broken == 0 {
+			continue
+		}
+		q := query.ForMember(g.Config, storetest.FilledStore(t, g, 1024, g.Height))
+		q.SetReady(true)
+		member := httptest.NewServer(jsonrpc.Handler(q.Methods()))
+		defer member.Close()
+		seen := uint64(0)
+		for event, err := range client.NewRecord(member.URL).Verdicts(t.Context(), client.Filter{From: 1}) {
+			must(t, err)
+			if want, isClaimed := penalties[event.PromiseHash]; isClaimed && event.Paid.Uint64() != want {
+				t.Errorf("%s: a claim of %d wei was paid %d by its event", s.Name, want, event.Paid)
+			}
+			if seen++; seen == g.Broken {
+				break
+			}
+		}
+	}
+	if presumed == 0 {
+		t.Error("no successor presumes a payment")
 	}
 }
 

@@ -31,8 +31,8 @@ type Remains struct {
 	Recorded promise.Sequence
 	// Fund becomes the Fund of this network's record.Estate.
 	Fund uint256.Int
-	// NoteEther is called for each chain, with what has become of its ether.
-	NoteEther func(chain int, o transit.Outcome)
+	// NoteEther is called for each chain, with what has become of its ether. An error ends Bequeath.
+	NoteEther func(chain int, o transit.Outcome) error
 }
 
 // ChainRemains describe the history of one chain that a successor continues.
@@ -143,7 +143,9 @@ func (b *bequest) addTransit(l *ledger.Ledger) error {
 	before := t.Sum(b.genesis, l)
 	succession := transit.Succession{Rules: b.genesis, Transit: t, Ledger: l, PurposeOf: b.purposeOf}
 	for chain, outcome := range succession.Continue(survivors) {
-		b.remains.NoteEther(chain, outcome)
+		if err := b.remains.NoteEther(chain, outcome); err != nil {
+			return err
+		}
 	}
 	b.result.Transit, b.result.Unannounced = t, t.Unannounced()
 	return checkConserved(before, t.Sum(b.genesis, l))

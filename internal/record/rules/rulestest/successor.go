@@ -58,6 +58,6 @@ func (g *Game) Remains(fund uint64, history rules.ChainRemains) *rules.Remains {
 		Chains: []rules.ChainRemains{history, {Shared: quay, Head: quay}},
 		Fund:   *uint256.NewInt(fund),
 
-		NoteEther: func(int, transit.Outcome) {},
+		NoteEther: func(int, transit.Outcome) error { return nil },
 	}
 }
