@@ -1,7 +1,8 @@
 # No command makes or loses ether
 
 **Decided:** release 4 adds chains without ether, empties them into the ledger before they leave, refuses unannounced transfers
-to the vault, and ties every foreign fee recipient to a surety. A successor proves where ether belongs, or stops. This holds.
+to the vault, and ties every foreign fee recipient to a surety. A successor proves where ether belongs, or stops. This holds,
+but for the successor, which now reads [the cashbook](cashbook.md).
 [docs/money.md](../docs/money.md) has the result.
 
 ## The problem

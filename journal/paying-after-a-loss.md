@@ -1,6 +1,7 @@
 # Paying after a loss
 
 When the operator's loss leaves it unknown whether a receipt was kept, release 5 pays. These are the choices behind that.
+[The cashbook](cashbook.md) has since replaced its advances and presumed payments.
 
 **The fund limits keys, and no longer all receipts.** A first draft had no default limit at all. Whoever found a discarded key
 could then have made debts without end, which every later deposit would pay. One fund for all lets a thief crowd out honest
