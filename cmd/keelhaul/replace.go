@@ -130,15 +130,9 @@ func (c *cancelCmd) report(r *client.Replacement, err error) error {
 	return nil
 }
 
-// A txsFile is a flag that names a file for signed transactions, or is empty.
-type txsFile string
-
-// save writes a request's transactions, in a form that --tx reads.
-func (f txsFile) save(request client.Request) error {
-	if f == "" {
-		return nil
-	}
-	if err := os.WriteFile(string(f), []byte(strings.Join(inHex(request.Txs), ",")+"\n"), 0o600); err != nil {
+// saveTxs writes signed transactions to a file, in a form that --tx reads.
+func saveTxs(file string, txs []*types.Transaction) error {
+	if err := os.WriteFile(file, []byte(strings.Join(inHex(txs), ",")+"\n"), 0o600); err != nil {
 		return fmt.Errorf("the transactions were not sent, because they could not be saved: %w", err)
 	}
 	return nil

@@ -38,10 +38,10 @@ type sendCmd struct {
 	Bind  *bool `xor:"bind" negatable:"" help:"Commit each leg to the others and to these terms, so that nobody can send it alone or on other terms (default: if there are several legs)."`
 	Quote bool  `xor:"quote" help:"Only print the blocks, the prices and the penalty that the request would get now."`
 
-	Out    string  `type:"path" placeholder:"FILE" help:"Also save the receipt in this file."`
-	OutTxs txsFile `xor:"out-txs" placeholder:"FILE" help:"Before sending, save the signed transactions in this file, for the --tx of cancel and replace."`
-	Wait   bool    `xor:"wait" help:"Wait for the verdict too."`
-	JSON   bool    `xor:"wait" help:"Print the receipt as JSON, which verify, verdict and claim read."`
+	Out    string `type:"path" placeholder:"FILE" help:"Also save the receipt in this file."`
+	OutTxs string `type:"path" xor:"out-txs" placeholder:"FILE" help:"Before sending, save the signed transactions in this file, for the --tx of cancel and replace."`
+	Wait   bool   `xor:"wait" help:"Wait for the verdict too."`
+	JSON   bool   `xor:"wait" help:"Print the receipt as JSON, which verify, verdict and claim read."`
 	nodeFlags
 }
 
@@ -220,7 +220,14 @@ func (c *sendCmd) signAndSend(
 	if err != nil {
 		return nil, err
 	}
-	options.OnSigned = c.OutTxs.save
+	if c.OutTxs != "" {
+		options.OnSigned = func(signed client.Request) error {
+			if terms := flagsFor(gateways.Network(), signed.Options); options.Binding == client.BindAlways {
+				fmt.Fprintf(os.Stderr, "The transactions in %s are bound to these terms, which report-split needs:%s\n", c.OutTxs, terms)
+			}
+			return saveTxs(c.OutTxs, signed.Txs)
+		}
+	}
 	future := gateways.Pipeline(ctx, key).Send(options, calls...)
 	receipt, err := future.Wait()
 	if errors.Is(err, client.ErrUnderpriced) {
