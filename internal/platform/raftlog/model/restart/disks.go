@@ -96,10 +96,11 @@ func (w *world) writeAnchor(id int, next anchor) {
 	for name := range w.Voters {
 		w.views[id][name].anchored = w.views[id][name].known
 	}
-	if w.Spare == Clone {
+	mc.sawLaterDurably = mc.sawLater
+	// Counts are only ever compared with a copy's, so it is enough to count the first write after the copying.
+	if w.Spare == Clone && mc.isCopied && !mc.hasMovedOn && w.machines[w.Voters].anchor.lives[mc.incarnation] > 0 {
 		mc.anchor.lives[mc.incarnation]++
-		mc.hasMovedOn = mc.isCopied && (mc.hasMovedOn || w.machines[w.Voters].anchor.lives[mc.incarnation] > 0)
-		mc.sawLaterDurably = mc.sawLater
+		mc.hasMovedOn = true
 	}
 }
 
