@@ -81,17 +81,31 @@ the bounds below. It must be safe, and a majority without faults must commit and
 | 3, 2, 3, 2 | 1 | 814,321 | 1,190,011 | 2,605,526 | 7,749,990 |
 | 3, 2, 2, 3 | 3 | 367,261 | 348,013 | 699,101 | 1,807,806 |
 | 5, 1, 2, 4 | 4 | 158,556 | 117,420 | 521,014 | 495,038 |
-| 5, 2, 2, 1 | 1 | 246,442 | 310,428 | 1,168,989 | unfinished |
+| 5, 2, 2, 1 | 1 | 246,442 | 310,428 | 1,168,989 | 11,845,172 |
 | 3, 1, 2, 3 | 3, with 3 anchors lost and 1 cut | 52,876 | 50,469 | 101,208 | fails |
 
 Behind and Ahead fail within 1,000 states. Carried alone was searched further, and is safe and restarts in all of these:
 
 | Bounds | Faults | States |
 | --- | --- | --- |
-| 3, 2, 2, 1 | a move to a machine without an anchor, while the old one goes on; a damaged directory | 7,008,385 |
-| 3, 1, 3, 0 | a clone with its anchor | 152,058 |
-| 3, 2, 2, 1 | a machine goes back with its anchor; 2 witnesses; without eras, and with them | 212,007 and 113,373 |
+| 3, 2, 3, 2 | 2 directories, 2 anchors lost and 1 cut | 7,938,139 |
+| 3, 3, 2, 2 | 1 directory, 1 anchor lost | 1,164,122 |
+| 5, 1, 3, 3 | 3 directories | 1,947,878 |
+| 3, 2, 3, 1 | a backup from any moment is put back | 1,577,268 |
+| 3, 2, 2, 1 | a move, without the anchor, while the old machine goes on; 1 directory | 7,008,385 |
+| 3, 1, 2, 2 | a move; 2 directories, 2 anchors lost | 2,686,587 |
+| 3, 2, 3, 0 and 3, 3, 2, 0 and 5, 1, 3, 0 | a move | 4,381,762 and 1,297,147 and 125,528 |
+| 3, 2, 2, 0 and 5, 1, 3, 0 | a clone with its anchor | 3,210,184 and 824,592 |
+| 3, 1, 4, 1 | a clone; 1 directory | 11,708,181 |
+| 3, 1, 3, 1 | a clone; 1 directory, 1 anchor lost | 3,296,622 |
+| 3, 2, 2, 1 | a machine goes back with its anchor; 2 witnesses; no eras | 212,007 |
+| 3, 2, 2, 2 and 5, 2, 2, 1 | each crash goes back; 2 witnesses, and 1; eras | 722,388 and 1,143,912 |
 | 3, 1, 2, 3 | all three go back; 4 witnesses | 13,903 |
+| 3, 1, 2, 3 | 2 go back, 2 directories, 2 anchors lost; 2 witnesses | 333,375 |
+
+Some counts are from before the last small changes of the model. These searches were stopped after 7 to 10 minutes, with nothing
+found: a clone at 3, 2, 2, 1; a move with a damaged directory and a lost anchor at 3, 1, 3, 2; damage and lost anchors at 3, 3, 3, 2 and at
+5, 2, 2, 2; and the safe twin of the 8th story below. So five voters are searched only thinly.
 
 `model` has the changes of the list of voters. With `HasAnchors` its replicas restart intact, and it stays safe: in 11 models of up to five
 replicas and two changes, with 58 million states in all.
@@ -134,6 +148,9 @@ states, and so need `-deep`.
   drop an entry that its successor had acknowledged.
 - We thought that a first commit by all voters spreads the holders. But a voter's barrier may come after that commit. Only a search
   with a move, a damaged disk and two terms showed it, so a still larger one may show more.
+- We thought that a unanimous election needs *most* voters blank to go wrong. But one clone and one damaged directory suffice, since the
+  clone's anchor denies the entry. Letting any anchor object would catch that, and would also need an override whenever an emptied leader
+  had an entry in flight. We kept the rule, and widened case 1 below: the clone and the third voter could have elected without it anyway.
 - We first kept all of an anchor's processes, and a copy that had caught up could then never restart.
 - The first design gave each disk a random ID and one count of writes. On paper, a copy that restarts often enough outruns that count,
   and a copy left behind by a move has the right ID. A count for each process has neither fault, and `Holders` already names processes.
@@ -146,8 +163,8 @@ states, and so need `-deep`.
 
 `judgeVictory` in the model is the exact statement. An entry can be lost, and its number signed twice, only in these cases:
 
-1. **A voter of the electing majority runs on an anchor that went back with its directory, or on a copy of both.** Even then it is
-   noticed if the candidate or that voter's partner in the vote has heard a later write of it, or a later holder of its name. It is
+1. **A voter in an election by intact voters, or by all, runs on an anchor that went back with its directory, or on a copy of both.** Even then it is
+   noticed if a replica that it meets has heard a later write of it, or a later holder of its name. It is
    also noticed if any witness that answered knew the entry, and always if most of two or more voices knew it. A chain gets its legs
    within milliseconds, so what can be lost is what only the silent nodes knew. An anchor that loses its last write while the directory
    loses the same write is this case. So is a disk that lies about fsync.

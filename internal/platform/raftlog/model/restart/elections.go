@@ -90,6 +90,7 @@ func (w *world) countVote(a, b int) {
 		owesMore:      mc.end().isBefore(voter.anchor.owed) && w.Flaw != IgnoresOwed,
 		hasLostAnchor: voter.anchor.wasLost && w.Flaw != LostAnchorOwesNothing,
 		hadForgotten:  w.hasForgotten(b), hadGoneBack: isCopy(b), wasBlank: voter.faults.isBlank(), vouched: voter.vouched,
+		wasDamaged:   voter.faults&damaged != 0,
 		wasKnownCopy: (isCopy(b) && mc.sawLater) || (isCopy(a) && voter.sawLater),
 	}
 	w.decide(a)
@@ -157,12 +158,16 @@ func (w *world) decide(a int) {
 	w.propose(a)
 }
 
-// judgeVictory checks a new leader, and says what is outside the guarantee. That is an intact majority with a voter whose
-// anchor has gone back or is a copy, and a unanimous election in which most voters are blank. Even then, no
-// witness that answered may have known better, nor most witnesses, nor a voter that the copy has met.
+// judgeVictory checks a new leader, and says what is outside the guarantee:
+//
+//   - an intact majority with a voter whose anchor has gone back, or is a copy;
+//   - a unanimous election with such a voter, in which most voters are blank or have a damaged directory;
+//   - a unanimous election in which most voters are blank.
+//
+// Even then, no witness that answered may have known better, nor most witnesses, nor a voter that the copy has met.
 func (w *world) judgeVictory(a int, outcome voting.Outcome) {
 	mc := &w.machines[a]
-	blank, vouched := 0, uint8(0)
+	blank, damagedOnly, vouched := 0, 0, uint8(0)
 	var hadForgotten, hadGoneBack, wasKnownCopy bool
 	for name := range w.Voters {
 		p := &w.views[a][name].peer
@@ -173,6 +178,8 @@ func (w *world) judgeVictory(a int, outcome voting.Outcome) {
 		hadGoneBack, vouched = hadGoneBack || p.hadGoneBack, max(vouched, p.vouched)
 		if p.wasBlank {
 			blank++
+		} else if p.wasDamaged {
+			damagedOnly++
 		}
 	}
 	if outcome != voting.WonByTrusted {
@@ -188,7 +195,7 @@ func (w *world) judgeVictory(a int, outcome voting.Outcome) {
 		w.require(!wasKnownCopy, OverruledVoter)
 		w.isExcused = w.isExcused || hadGoneBack
 	case voting.WonUnanimously:
-		w.isExcused = w.isExcused || 2*blank > w.Voters
+		w.isExcused = w.isExcused || 2*blank > w.Voters || (hadGoneBack && 2*(blank+damagedOnly) > w.Voters)
 	}
 	w.require(!hadForgotten || outcome == voting.WonUnanimously, CountedTooEarly)
 	w.require(w.leaders[mc.term] == 0, TwoLeaders)

@@ -124,7 +124,25 @@ func TestAnIntactMajorityIsSafeAndRestartsFromEveryState(t *testing.T) {
 
 // deepModels returns the larger models of journal/intact-majority.md.
 func deepModels() []Model {
-	models := []Model{lateBarrier}
+	models := []Model{
+		{Voters: 3, Terms: 2, Entries: 3, Crashes: 2, Damage: 2, LostAnchors: 2, CutAnchors: 1},
+		{Voters: 3, Terms: 3, Entries: 2, Crashes: 2, Damage: 1, LostAnchors: 1},
+		{Voters: 5, Terms: 1, Entries: 3, Crashes: 3, Damage: 3},
+		{Voters: 3, Terms: 2, Entries: 3, Crashes: 1, Damage: 1, Spare: Backup},
+		lateBarrier,
+		moveDamage,
+		{Voters: 3, Terms: 1, Entries: 2, Crashes: 2, Damage: 2, LostAnchors: 2, Spare: Move},
+		{Voters: 3, Terms: 2, Entries: 3, Spare: Move},
+		{Voters: 3, Terms: 3, Entries: 2, Spare: Move},
+		{Voters: 5, Terms: 1, Entries: 3, Spare: Move},
+		{Voters: 3, Terms: 2, Entries: 2, Spare: Clone},
+		{Voters: 5, Terms: 1, Entries: 3, Spare: Clone},
+		{Voters: 3, Terms: 1, Entries: 4, Crashes: 1, Damage: 1, Spare: Clone},
+		{Voters: 3, Terms: 1, Entries: 3, Crashes: 1, Damage: 1, LostAnchors: 1, Spare: Clone},
+		{Voters: 3, Terms: 2, Entries: 2, Crashes: 2, Rollbacks: 2, Witnesses: 2, HasEras: true},
+		{Voters: 5, Terms: 2, Entries: 2, Crashes: 1, Rollbacks: 1, Witnesses: 1, HasEras: true},
+		{Voters: 3, Terms: 1, Entries: 2, Crashes: 3, Damage: 2, LostAnchors: 2, Rollbacks: 2, Witnesses: 2},
+	}
 	for _, design := range []Design{Serial, Carried, Mixed, Tail} {
 		models = append(models,
 			Model{Design: design, Voters: 3, Terms: 2, Entries: 3, Crashes: 2, Damage: 1},

@@ -174,8 +174,8 @@ type peer struct {
 	// isNewerThanAnswers says that a process has started under the name since a witness answered.
 	isNewerThanAnswers bool
 	// Only the checks see what the voter was like when it voted.
-	hadForgotten, hadGoneBack, wasBlank, wasKnownCopy bool
-	vouched                                           uint8
+	hadForgotten, hadGoneBack, wasBlank, wasDamaged, wasKnownCopy bool
+	vouched                                                       uint8
 
 	isCleared     bool // isCleared lets a leader replicate to a process that is not trusted.
 	awaitsBarrier bool // awaitsBarrier is set for a voter of a unanimous election, until it has one.
