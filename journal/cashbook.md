@@ -96,6 +96,9 @@ It fails when a part of the design is taken out:
 - Bug 2202: open legs behind a damaged block spent ether that they no longer had. That took 1 history in over 1,000.
 - A chain that had left only in the cashbook gave no evidence, although its disk was there. So the operator paid for kept promises.
 
+An independent tester on real processes found bug 2400: a routine renewal of the certificates voided all earlier pages. The judge never
+changes a certificate. Counting every revoked certificate would let a thief sign the ledger, so the plan stops and asks.
+
 ## What was deleted
 
 `Reconcile`, the making of advances, set-offs, refunds and presumed payments, the search of old headers for payouts, and

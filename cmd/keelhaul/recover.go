@@ -80,6 +80,8 @@ type planFlags struct {
 	remainsFlags
 	Successor       bool             `help:"Accept a successor network, or ask for one although the genesis could stay."`
 	LoseChainBlocks bool             `help:"Accept that final transactions are undone, or may be, because no disk has their blocks."`
+	TrustPages      []string         `placeholder:"ID" help:"Believe the cashbook that a revoked or removed member's certificate has signed. The plan names the IDs."`
+	IgnorePages     []string         `placeholder:"ID" help:"Go on without the cashbook that such a certificate has signed, since it may be stolen or forged."`
 	End             uint64           `placeholder:"BLOCK" help:"If the anchors are lost, vouch that no later settlement block was ever final. If one was, the record forks and the bond can be slashed."`
 	Fund            *etherAmount     `placeholder:"ETHER" help:"The most that a successor pays for claims of old receipts (default: no limit for the keys in use, and the escrow and the bond for all others)."`
 	Stolen          []checkedAddress `placeholder:"ADDRESS" help:"Signing keys that were stolen. --fund then does not limit the other keys that were in use."`
@@ -94,7 +96,7 @@ func (f *planFlags) plan(ctx context.Context, survey *recovery.Survey, inPlace b
 		return nil, errors.New("--stolen needs --fund, the most that the receipts of such keys may cost")
 	}
 	choices := recovery.Choices{
-		Successor: f.Successor, LoseChainBlocks: f.LoseChainBlocks,
+		Successor: f.Successor, LoseChainBlocks: f.LoseChainBlocks, TrustPages: f.TrustPages, IgnorePages: f.IgnorePages,
 		End: f.End, ClaimFor: f.ClaimFor, InPlace: inPlace, Now: time.Now(), Random: rand.Reader,
 	}
 	if f.Fund != nil {

@@ -83,8 +83,8 @@ func (p *Plan) checkCovered() error {
 			return errNoCashbook(c.Name)
 		}
 		p.undoesFinality = true
-		p.loss("the blocks of %s after %d, which credit payouts that no intact cashbook has; any disk of a member or of a chain may "+
-			"have one", c.Name, p.chains[chain].Head().Number)
+		p.loss("the blocks of %s after %d, which credit payouts that no intact and trusted cashbook has; any disk of a member or of a "+
+			"chain may have one", c.Name, p.chains[chain].Head().Number)
 	}
 	return nil
 }

@@ -62,7 +62,7 @@ func TestAChainCountsOnlyAsFarAsSomeCashbookHasItsPayouts(t *testing.T) {
 			continue
 		}
 		w.must(err)
-		if head := p.chains[rulestest.Quay].Head().Number; head != 1 || !strings.Contains(p.String(), "no intact cashbook") {
+		if head := p.chains[rulestest.Quay].Head().Number; head != 1 || !strings.Contains(p.String(), "no intact and trusted cashbook") {
 			t.Errorf("the chain goes on from block %d:\n%s", head, p)
 		}
 	}

@@ -1,10 +1,15 @@
 package recovery
 
 import (
+	"crypto/rand"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
@@ -55,14 +60,7 @@ func TestOnlyAListedMemberVouchesForTheCashbookOnAChainsDisk(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()
-			var pages pagestore.Collection
-			signed, err := pagestore.NewSigned(c.ofPage, encoded)
-			rulestest.Must(t, err)
-			pages.Add(signed)
-			run, err := pages.Newest(func(*protocol.Attestation) (bool, error) { return true, nil })
-			rulestest.Must(t, err)
-			rulestest.Must(t, run.Write(disk.OS, dir))
-			rulestest.Must(t, manifest.Of(listed, ferrow).Write(disk.OS, dir))
+			putPage(t, listed, dir, c.ofPage, encoded)
 			if c.newest != nil {
 				saved, err := rlp.EncodeToBytes(c.newest)
 				rulestest.Must(t, err)
@@ -81,4 +79,69 @@ func TestOnlyAListedMemberVouchesForTheCashbookOnAChainsDisk(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Only Ferrow's disk has Bob's penalty. The member that has signed its pages has since got another certificate, or has left.
+func TestALaterCashbookUnderAFormerCertificateIsNeverLeftOutInSilence(t *testing.T) {
+	for name, change := range map[string]func(dir string) error{
+		"revoked": func(dir string) error {
+			return errors.Join(config.RenewCertificates(dir), config.RevokeEarlierCertificates(dir))
+		},
+		"another authority": func(dir string) error {
+			return errors.Join(config.AddAuthority(dir), config.RenewCertificates(dir), config.RevokeEarlierCertificates(dir))
+		},
+		"removed": func(dir string) error { return config.RemoveNode(dir, members[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, dir := certifiedNetwork(t), t.TempDir()
+			g := rulestest.NewGame(t, rulestest.SmallGenesis(), t.TempDir())
+			g.PayBob(rulestest.Quay, 5)
+			member, err := network.Identity(members[0])
+			rulestest.Must(t, err)
+			a := &protocol.Attestation{Height: g.Height, Page: g.LastPage}
+			a.Certificate, a.Signature = member.Sign(a.Text(g.Genesis))
+			rulestest.Must(t, change(network.Dir))
+			changed, err := config.Load(network.Dir)
+			rulestest.Must(t, err)
+			network = &config.Network{Dir: network.Dir, Genesis: g.Config, Topology: changed.Topology}
+			putPage(t, network, dir, a, g.Page())
+
+			s, err := Inspect(Sources{FS: disk.OS, Network: network, Dirs: []string{dir}})
+			rulestest.Must(t, err)
+			defer s.Close()
+			plan := func(choices Choices) (bobs uint64, err error) {
+				choices.Now, choices.Random = time.UnixMilli(g.Config.TimeMs), rand.Reader
+				p, err := s.Plan(t.Context(), choices)
+				if err != nil {
+					return 0, err
+				}
+				return new(p.founding.End.Ledger.Balance(rulestest.Bob)).Uint64(), nil
+			}
+			_, err = plan(consent)
+			id := regexp.MustCompile(`[0-9a-f]{24}`).FindAllString(fmt.Sprint(err), 1)
+			if id == nil {
+				t.Fatalf("without the operator's word, the plan gives %v", err)
+			}
+			if _, err := plan(Choices{TrustPages: []string{"typo"}}); err == nil {
+				t.Error("an unknown ID is accepted")
+			}
+			ignored, errOfIgnored := plan(Choices{IgnorePages: id})
+			trusted, err := plan(Choices{TrustPages: id})
+			if ignored != 0 || trusted != 5 || errors.Join(errOfIgnored, err) != nil {
+				t.Errorf("Bob has %d wei without the pages (%v), and %d with them (%v)", ignored, errOfIgnored, trusted, err)
+			}
+		})
+	}
+}
+
+// putPage makes dir Ferrow's, with one page.
+func putPage(t *testing.T, network *config.Network, dir string, a *protocol.Attestation, encoded []byte) {
+	var pages pagestore.Collection
+	signed, err := pagestore.NewSigned(a, encoded)
+	rulestest.Must(t, err)
+	pages.Add(signed)
+	run, err := pages.Newest(func(*protocol.Attestation) (bool, error) { return true, nil })
+	rulestest.Must(t, err)
+	ferrow, _ := network.Node("ferrow")
+	rulestest.Must(t, errors.Join(run.Write(disk.OS, dir), manifest.Of(network, ferrow).Write(disk.OS, dir)))
 }

@@ -30,6 +30,8 @@ type Choices struct {
 	Successor bool
 	// LoseChainBlocks allows a plan that may undo final transactions to be applied.
 	LoseChainBlocks bool
+	// TrustPages and IgnorePages have the IDs of the doubted certificates whose pages count, and do not.
+	TrustPages, IgnorePages []string
 	// End, unless it is 0, is the operator's word that no later block was published. It stands in for lost anchors.
 	End uint64
 	// Fund is the most that a successor pays for claims of this network's receipts, and Stolen has the keys that call for
@@ -91,13 +93,16 @@ func (s *Survey) Plan(ctx context.Context, choices Choices) (p *Plan, err error)
 	if p.age() > settlement.MaxRecoveryAge {
 		return nil, fmt.Errorf("this machine's clock shows the year %d; set it, and try again", choices.Now.Year())
 	}
-	if err := s.checkMembers(); err != nil {
+	if err := errors.Join(s.checkMembers(), s.trustSigners(&choices)); err != nil {
 		return nil, err
 	}
 	if s.cashbook != nil {
 		s.published = max(s.published, s.cashbook.Height)
 	}
 	if p.record, err = s.merge(ctx); err != nil {
+		return nil, err
+	}
+	if err := p.checkSigners(); err != nil {
 		return nil, err
 	}
 	if err := p.adoptCashbook(); err != nil {

@@ -72,6 +72,8 @@ type Survey struct {
 	pages      pagestore.Collection
 	// cashbook is the newest that the pages of all disks give together, and that a member has signed. It may be nil.
 	cashbook *pagestore.Run
+	// doubted has the certificates that do not count, and have signed for a later block than cashbook.
+	doubted []doubtedSigner
 
 	// published is the last block that the stores and archives show some member to have published.
 	published uint64
@@ -121,7 +123,7 @@ func inspect(sources Sources, notes *config.Notes) (*Survey, error) {
 	}
 	if err == nil {
 		s.readChainsFile()
-		err = errors.Join(s.findCashbook(), s.openChains(s.withChainsSeen(s.Network.Genesis)))
+		err = errors.Join(s.findCashbook(nil), s.openChains(s.withChainsSeen(s.Network.Genesis)))
 	}
 	if err != nil {
 		s.Close()

@@ -1024,5 +1024,6 @@ The command removes the last three from a bug that is no longer open.
 | 2364 | [Free space was counted in the wrong unit](2364-free-space-in-the-wrong-unit.md) | fixed |
 | 2365 | [A null in a genesis or a workload was read as zero](2365-null-read-as-zero.md) | fixed |
 | 2366 | [`backup` refused a newly formatted volume](2366-backup-refuses-a-new-volume.md) | fixed |
+| 2400 | [A renewal of the certificates made a recovery ignore intact pages](2400-renewal-voids-the-cashbook.md) | fixed |
 
 <!-- end of generated -->

@@ -28,7 +28,7 @@ func (id *Identity) SignerOf(text, certificate, signature []byte) (Node, error) 
 var ErrNoSigner = errors.New("not signed by a node of " + TopologyFile)
 
 // PastSignerOf is SignerOf for what a stopped disk holds. It needs no key, and the certificate may have expired since. But its
-// owner must be in network.toml.
+// owner must be in network.toml. If only the certificate does not count, the error comes with the name and the role that it claims.
 func (n *Network) PastSignerOf(text, certificate, signature []byte) (Node, error) {
 	trusted, err := n.readAuthorities()
 	if err != nil {
@@ -40,13 +40,17 @@ func (n *Network) PastSignerOf(text, certificate, signature []byte) (Node, error
 	}
 	name, roles, issuer := parsed.Subject.CommonName, parsed.Subject.OrganizationalUnit, trusted.issuerOf(parsed)
 	owner, isListed := n.Node(name)
+	claimed := Node{Name: name, Role: owner.Role}
+	if len(roles) > 0 {
+		claimed.Role = Role(roles[0])
+	}
 	switch {
 	case issuer == nil || issuer.Subject.CommonName == gatewayAuthorityName || parsed.CheckSignatureFrom(issuer) != nil:
-		return Node{}, fmt.Errorf("%w: no present authority has issued the certificate of %q", ErrNoSigner, name)
-	case !isListed || (len(roles) > 0 && Role(roles[0]) != owner.Role):
-		return Node{}, fmt.Errorf("%w: %q is not listed in that role", ErrNoSigner, name)
+		return claimed, fmt.Errorf("%w: no present authority has issued the certificate of %q", ErrNoSigner, name)
+	case !isListed || claimed.Role != owner.Role:
+		return claimed, fmt.Errorf("%w: %q is not listed in that role", ErrNoSigner, name)
 	case slices.ContainsFunc(n.Removed(), func(revocation string) bool { return revokes(revocation, parsed) }):
-		return Node{}, fmt.Errorf("%w: that certificate of %s has been revoked", ErrNoSigner, name)
+		return claimed, fmt.Errorf("%w: that certificate of %s has been revoked", ErrNoSigner, name)
 	}
 	return owner, nil
 }
