@@ -133,6 +133,9 @@ func (p *Plan) noteEther(chain int, o transit.Outcome) error {
 	if !o.Stray.IsZero() {
 		p.term("keeps %s wei that no known deposit has brought in the vault of %s, for keelhaul collateral refund", o.Stray.Dec(), name)
 	}
+	if o.LacksSurety {
+		p.term("makes no promise on %s until its surety is paid again, with keelhaul collateral deposit --surety %[1]s", name)
+	}
 	if !o.Spent.IsZero() {
 		p.undoesFinality = true
 		p.loss("%s wei of undone deposits from %s that were spent: the escrow and the bond give that up, and the operator owes "+

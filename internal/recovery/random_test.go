@@ -112,14 +112,26 @@ func randomNetwork(t *testing.T) *config.Network {
 	return &config.Network{Dir: created.Dir, Genesis: g, Topology: created.Topology}
 }
 
-// play plays some settlement blocks. In a successor, every old receipt is then claimed, unless the network ends before that.
+// play plays some settlement blocks. In a successor, every old receipt is claimed in time, unless the network ends very early.
 func (e *economy) play(blocks int) {
+	isTakingClaims := func(blocksAhead uint64) bool {
+		return e.earlier != nil && e.Height+blocksAhead < e.Config.Succession.ClaimsUntil
+	}
 	for range blocks {
+		if isTakingClaims(0) && !isTakingClaims(1) {
+			e.claimAll()
+			for _, r := range e.receipts {
+				r.hasLapsed = r.network != e.Genesis
+			}
+		}
 		e.playBlock()
 	}
-	if e.earlier == nil || blocks < 5 {
-		return
+	if isTakingClaims(0) && blocks >= 5 {
+		e.claimAll()
 	}
+}
+
+func (e *economy) claimAll() {
 	for _, r := range e.receipts {
 		if r.network != e.Genesis {
 			e.actions = append(e.actions, &record.Action{Claim: r.Receipt})
@@ -127,7 +139,7 @@ func (e *economy) play(blocks int) {
 	}
 	e.endBlock()
 	for _, r := range e.receipts {
-		if r.network != e.Genesis && !e.keeps(r) && !e.paid[r.Promise.Hash()] {
+		if r.network != e.Genesis && !r.hasLapsed && !e.keeps(r) && !e.paid[r.Promise.Hash()] {
 			_, err := e.Check(&record.Action{Claim: r.Receipt}, e.Store)
 			e.t.Fatalf("the successor lacks the leg of %+v, and has not paid: %v", r.Promise, err)
 		}
@@ -247,8 +259,9 @@ func (w *wreck) recover() {
 		return
 	}
 	now := time.UnixMilli(w.Config.TimeMs).Add(time.Duration(len(w.receipts)) * time.Minute)
+	claimFor := []time.Duration{time.Hour, time.Hour, time.Second}[w.IntN(3)] // The last lasts for one look-back.
 	p, err := survey.Plan(w.t.Context(), Choices{
-		Successor: true, LoseChainBlocks: true, ClaimFor: time.Hour, Now: now, Random: rand.NewChaCha8([32]byte{byte(w.Uint32())}),
+		Successor: true, LoseChainBlocks: true, ClaimFor: claimFor, Now: now, Random: rand.NewChaCha8([32]byte{byte(w.Uint32())}),
 	})
 	w.must(err)
 	w.t.Log(p)

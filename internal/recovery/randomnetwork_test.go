@@ -84,6 +84,8 @@ type heldReceipt struct {
 	network common.Hash
 	// isUnprovable says that a recovery found the block of one of its legs on no disk, or could not prove it final.
 	isUnprovable bool
+	// hasLapsed says that a successor has come to the end of its window for old receipts.
+	hasLapsed bool
 }
 
 // An economy is a line of networks, of which each is the successor of the one before.

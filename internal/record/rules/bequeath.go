@@ -159,7 +159,8 @@ func (b *bequest) addEarlierEstates() {
 		return
 	}
 	b.estate.FirstSequence = succession.FirstSequence
-	if b.estate.Height >= succession.ClaimsUntil {
+	// A later cashbook does not close the window, since the state may still have open promises that need the evidence.
+	if b.Height >= succession.ClaimsUntil {
 		b.result.Estates = slices.Repeat([]record.Estate{{OldestSequence: succession.FirstSequence}}, len(b.estates))
 		return
 	}

@@ -199,3 +199,42 @@ func TestADepositThatAnotherTransactionHasReplacedIsTakenBackFromItsPurpose(t *t
 		t.Errorf("the surety is %+v, or the deposit is awaited", surety)
 	}
 }
+
+// Quay's first surety deposit is undone. If its fees are the operator's, it needs none.
+func TestAnUndoneFirstSuretyLeavesItsChainAsItWas(t *testing.T) {
+	for recipient, needsOne := range map[common.Address]bool{{}: false, rulestest.Alice: true} {
+		old := publicGame(t, func(g *genesis.Genesis) { g.Chains[rulestest.Quay].FeeRecipient = recipient })
+		history, transfer := survivorAt(0, old.Headers[ferrow]), old.TransferOf(ferrow, 0, 400)
+		old.EndBlock(old.DepositOf(record.DepositSurety, 400, transfer, &record.ChainTerms{Name: old.Config.Chains[rulestest.Quay].Name}))
+		old.SealTransfer(ferrow, transfer)
+		old.EndBlock()
+		remains, isTold := old.Remains(0, history), false
+		remains.NoteEther = func(chain int, o transit.Outcome) error {
+			isTold = isTold || (chain == rulestest.Quay && o.LacksSurety)
+			return nil
+		}
+		in, err := old.Bequeath(remains)
+		must(t, err)
+		if surety := in.Transit.Chains[rulestest.Quay].Surety; surety.IsPledged() || (surety != nil) != needsOne || isTold != needsOne {
+			t.Errorf("with the recipient %s, the surety is %+v, and the operator is told: %t", recipient, surety, isTold)
+		}
+	}
+}
+
+// A successor has judged what it inherited, and has outlived its window for old receipts. Then only its pages are left.
+func TestInheritedPromisesAreNotPaidAgainWhenOnlyALateCashbookSurvives(t *testing.T) {
+	old := publicGame(t)
+	kept := old.AddStatement(old.Promise(7, 9, old.Leg(ferrow, 1, 0, 1)))
+	broken := old.AddStatement(old.Promise(30, 9, old.Leg(ferrow, 1, 1, 2)))
+	old.EndBlock()
+	history := rules.ChainRemains{Head: 1, Later: []record.HashRun{blockOf(1, 1)}}
+	first := succeed(t, old, 0, history)
+	start := first.Checkpoint()
+	first.EndBlocksUntil(claimsUntil + 1)
+	remains := first.Remains(0, rules.ChainRemains{Shared: 1, Head: 1})
+	remains.Height = first.Height
+	backTo(first, start)
+	second := first.SuccessorFrom(t, *first.Config, remains, first.Config.Succession.Heads)
+	second.EndBlock(old.ClaimOf(kept), old.ClaimOf(broken))
+	wantBalances(second, balances{escrow: 1000 - 30, bond: 2000, alice: 30})
+}

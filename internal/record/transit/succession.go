@@ -52,6 +52,8 @@ type Outcome struct {
 	TakenBack, Spent uint256.Int
 	// Stray is by how much the deposit vault holds more than was known.
 	Stray uint256.Int
+	// LacksSurety says that the chain gets no promises, because an undone deposit was all that its surety had.
+	LacksSurety bool
 }
 
 // Covers reports whether each payout that a chain's block and those before it have credited has left this ledger.
@@ -114,12 +116,32 @@ func (s *Succession) Continue(survivors []*Survivor) []Outcome {
 			s.countVault(chain, survivor, &outcomes[chain])
 		}
 	}
+	for _, d := range slices.Concat(undone...) {
+		if c := s.Transit.guaranteed(s.Rules, s.PurposeOf(&d)); c != nil && c.Surety != nil && c.Surety.Amount.IsZero() {
+			chain := slices.Index(s.Transit.Chains, c)
+			s.unpledge(chain)
+			outcomes[chain].LacksSurety = c.Surety != nil && s.Rules.Chains[chain].IsOpen()
+		}
+	}
 	for chain := range outcomes {
 		book := s.Transit.Chains[chain].Book
 		book.Shortfall.Add(&book.Shortfall, new(s.Ledger.ChargeOperator(payments.DepositVault, outcomes[chain].Spent)))
 	}
 	s.Ledger.TakeEntries() // They belong to no block.
 	return outcomes
+}
+
+// unpledge gives a chain with an empty surety the one that it had before any deposit, if none of those is left.
+func (s *Succession) unpledge(chain int) {
+	c, rules := s.Transit.Chains[chain], &s.Rules.Chains[chain]
+	isPledge := func(d Deposit) bool { return d.From == c.Surety.Guarantor && s.PurposeOf(&d) == ForSurety(rules.Name) }
+	hasPledge := func(source *Chain) bool { return slices.ContainsFunc(source.Landed, isPledge) }
+	if slices.ContainsFunc(s.Transit.Chains, hasPledge) {
+		return
+	}
+	if c.Surety = nil; NeedsSurety(s.Rules, rules.FeeRecipient) {
+		c.Surety = new(Surety)
+	}
 }
 
 // undoPayouts makes a chain's payouts from an index on pending again.
