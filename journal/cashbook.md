@@ -73,10 +73,10 @@ Some are pruned, damaged or a predecessor's, some withhold their pages, and a te
 them. The judge reckons each owner's ether from the events, and compares it after every block and every recovery. It runs no `Apply`,
 no geth and no upgrade, and gas is free. Other tests cover those.
 
-With `-histories 3400`, none of 10,200 recoveries failed. In 6,419 the cashbook was later than the record, 5,284 chains went back, and 537
-removals were lost. The operator paid for another's spent deposit 309 times, and for 172 kept promises that no disk could prove.
+With `-histories 3400`, none of 10,200 recoveries failed. In 6,423 the cashbook was later than the record, 5,258 chains went back, and 536
+removals were lost. The operator paid for another's spent deposit 294 times, and for 200 kept promises that no disk could prove.
 
-It fails when a part of the design is taken out:
+It fails when a part of the design is taken out. These runs had only long windows for old receipts:
 
 | taken out | of 100 histories fail |
 | --- | --- |
@@ -98,6 +98,9 @@ It fails when a part of the design is taken out:
 
 An independent tester on real processes found bug 2400: a routine renewal of the certificates voided all earlier pages. The judge never
 changes a certificate. Counting every revoked certificate would let a thief sign the ledger, so the plan stops and asks.
+
+The tester also found bugs 2401 and 2402, both in the new code, after 10,200 recoveries had passed. The judge's successors had never
+outlived their windows, which a third of them now can. And it counts ether, but does not ask whether a chain still gets promises.
 
 ## What was deleted
 

@@ -56,7 +56,7 @@ func TestASuccessorKeepsEachDepositForItsPurpose(t *testing.T) {
 			}
 			g := succeed(t, old, 0, history)
 			wantBalances(g, balances{escrow: 1000, bond: 2000 + bond})
-			if got := g.SettlementStatus().Chains[rulestest.Quay].Surety; got == nil || got.Uint64() != surety {
+			if got := g.SettlementStatus().Chains[rulestest.Quay].Surety; (got != nil) != c.isOnChain || (got != nil && got.Uint64() != surety) {
 				t.Errorf("the surety is %v, want %d", got, surety)
 			}
 		})
@@ -195,7 +195,7 @@ func TestADepositThatAnotherTransactionHasReplacedIsTakenBackFromItsPurpose(t *t
 	old.EndBlock()
 	g := succeed(t, old, 0, history)
 	wantBalances(g, balances{escrow: 1000, bond: 2000})
-	if surety := g.Transit.Chains[rulestest.Quay].Surety; !surety.Amount.IsZero() || len(g.Transit.Chains[ferrow].Awaited) > 0 {
+	if surety := g.Transit.Chains[rulestest.Quay].Surety; surety != nil || len(g.Transit.Chains[ferrow].Awaited) > 0 {
 		t.Errorf("the surety is %+v, or the deposit is awaited", surety)
 	}
 }
