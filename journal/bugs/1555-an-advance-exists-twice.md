@@ -8,7 +8,9 @@
 - **Fix:** [The cashbook](../cashbook.md). The members sign the pages, so a team's disk proves as much as the operator's. A
   payout that the team invents is in no page, and its block is left out. Release 5 had the escrow prepay an advance, but only
   on chains without a surety.
-- **Cost:** None. A successor that release 5 has made keeps its advances, and their rules.
+- **Cost:** A successor that release 5 has made keeps any advance on a chain with a surety, which the account's next payments
+  settle. An honest one and a forged one left the same disks, and a forged one could take the whole escrow if the operator
+  paid it.
 - **Test:** `TestAPenaltyThatLostBlocksHavePaidIsPaidOnceAndTakesNoOther`,
   `TestAChainCountsOnlyAsFarAsSomeCashbookHasItsPayouts`
 - **Attempt:** [The surety prepaid](../surety-prepays.patch) its chain's advances, and got the repeats back. The ether

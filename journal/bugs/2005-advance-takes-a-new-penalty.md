@@ -6,5 +6,7 @@
 - **Cause:** Any payment settled an advance, even one that could repeat nothing. The lost verdict was on a leg that landed
   late, so its claim settled nothing.
 - **Fix:** [The cashbook](../cashbook.md). A recovery makes no advance, so nothing is taken from a later payment.
-- **Cost:** None. A successor that release 5 has made keeps its advances, and their rules.
+- **Cost:** A successor that release 5 has made keeps any advance on a chain with a surety, which the account's next payments
+  settle. An honest one and a forged one left the same disks, and a forged one could take the whole escrow if the operator
+  paid it.
 - **Test:** `TestAPenaltyThatLostBlocksHavePaidIsPaidOnceAndTakesNoOther`

@@ -130,11 +130,9 @@ func (b *bequest) addTransit(l *ledger.Ledger) error {
 		t.Join(b.genesis)
 	}
 	t = t.Clone()
-	if s := b.genesis.Succession; s != nil {
+	if b.genesis.Succession != nil {
 		t.ListAsLanded(inheritanceOf(b.genesis).Unannounced)
-		if b.estate.Height >= s.ClaimsUntil { // Nothing can repeat their payments any more.
-			t.WriteOffPrepaid()
-		}
+		t.WriteOffPrepaid() // The successor begins under release 6.
 	}
 	var survivors []*transit.Survivor
 	for _, c := range b.remains.Chains {

@@ -140,6 +140,7 @@ func (s *State) openCashbook() {
 	s.Transit.OpenBooks()
 	if s.PaidFrom == 0 {
 		s.startPaidList()
+		s.Transit.WriteOffPrepaid() // No disk says which penalty such an advance stands for, so the operator bears it.
 	}
 }
 
