@@ -44,12 +44,13 @@ soak: build
 	mkdir -p run && dir=$$(mktemp -d run/soak-XXXXXX) && \
 		bin/keelhaul bench --workload workloads/soak.json --seed $$(date +%s) --dir $$dir --report $$dir.json
 
-# make test runs two stages of lanes, and then prints the tests' times and all failures. The lanes of the first stage read
-# no real clock and take every core. Those of the second keep real time, and leave cores to spare. The lanes of a stage run
-# side by side, unless the machine has fewer than eight cores. `make test LANES=units` runs only one. See journal/ci.md.
-BUSY_LANES = build whole cores shared-work lint
-TIMED_LANES = networks overload units gateway
-LANES = $(BUSY_LANES) $(TIMED_LANES)
+# make test runs three stages of lanes, and then prints the tests' times and all failures. The first two take every core,
+# and together could take all memory. The third keeps real time, and leaves cores to spare. The lanes of a stage run side by
+# side, unless the machine has fewer than eight cores. `make test LANES=units` runs only one. See journal/ci.md.
+STAGE_1 = build cores shared-work lint
+STAGE_2 = whole
+STAGE_3 = networks overload units gateway
+LANES = $(STAGE_1) $(STAGE_2) $(STAGE_3)
 RESULTS = run/test
 # The directory is a goal so that a stage without lanes does nothing.
 RUN_LANES = $(MAKE) --no-print-directory $(if $(filter 1 2 3 4 5 6 7,$(CORES)),-j1,-j) --silent $(RESULTS)
@@ -57,8 +58,9 @@ RUN_LANES = $(MAKE) --no-print-directory $(if $(filter 1 2 3 4 5 6 7,$(CORES)),-
 test: export PATH := $(PATH):$(CURDIR)/bin
 test: browser promtool nginx tinyproxy node_modules/.package-lock.json
 	@rm -rf $(RESULTS) && mkdir -p $(RESULTS) && go tool -n gotestsum >/dev/null
-	@+$(RUN_LANES) $(addprefix run-lane-,$(filter $(LANES),$(BUSY_LANES)))
-	@+$(RUN_LANES) $(addprefix run-lane-,$(filter $(LANES),$(TIMED_LANES)))
+	@+$(RUN_LANES) $(addprefix run-lane-,$(filter $(LANES),$(STAGE_1)))
+	@+$(RUN_LANES) $(addprefix run-lane-,$(filter $(LANES),$(STAGE_2)))
+	@+$(RUN_LANES) $(addprefix run-lane-,$(filter $(LANES),$(STAGE_3)))
 	@go run ./internal/testing/lanes $(LANES:%=$(RESULTS)/%)
 
 # A lane's output goes to its .log too, and its tests' events to its .json. It makes a file .ok if it passes.
@@ -71,7 +73,7 @@ run-lane-%:
 TIMEOUT = $(shell echo $$(( 30 * ($(CORES) < 32 ? 32 : $(CORES)) / $(CORES) )))m
 GO_TEST = go tool gotestsum --format standard-quiet --jsonfile $(RESULTS)/$(LANE).json -- -count=1 -timeout $(TIMEOUT)
 
-# This lane fills Go's build cache for the second stage.
+# This lane fills Go's build cache for the later stages.
 lane-build: geth
 	go list -export -test -race ./... >/dev/null
 	go list -export -test ./e2e ./internal/gateway ./cmd/keelhaul >/dev/null
