@@ -184,3 +184,18 @@ func TestASuccessorHasTheChainsAndSignersThatOnlyTheCashbookKnows(t *testing.T) 
 		t.Errorf("%d wei are pending on the added chain, and %d are paid for the added signer's receipt", &pending, paid)
 	}
 }
+
+func TestAPlanNamesTheLostBlocksOfAChainThatHasLeftSinceTheRecord(t *testing.T) {
+	w := newWorld(t, members...)
+	w.putRecord(height, "oracle")
+	w.putFerrow(height)
+	w.Seal(rulestest.Quay, 1)
+	w.Body.Actions = append(w.Body.Actions, record.Complete(height+1))
+	name := w.Config.Chains[rulestest.Quay].Name
+	w.EndBlock(w.ChainTxOf(record.RemoveChain, &record.ChainTerms{Name: name}))
+	p, err := w.planWith(func(s *Survey) { s.cashbook = &pagestore.Run{Pages: w.Pages, Last: w.LastPage, Height: w.Height} })
+	w.must(err)
+	if !p.rules().Chains[rulestest.Quay].HasLeft() || !strings.Contains(p.String(), "transactions of 1 blocks of "+name) {
+		t.Errorf("the plan is:\n%s", p)
+	}
+}

@@ -122,6 +122,10 @@ func (p *Plan) historyOf(chain int) (rules.ChainRemains, error) {
 			history.Later = append(history.Later, block)
 		}
 	}
+	if gaps := int(history.Head-history.Shared) - len(history.Later); gaps > 0 {
+		p.loss("the lists of transactions of %d blocks of %s: their balances stay, but their receipts count as broken, unless you "+
+			"find a disk or a copy of that chain which has them", gaps, name)
+	}
 	if err != nil || p.rules().Chains[chain].HasLeft() {
 		return history, err
 	}
@@ -140,9 +144,6 @@ func (p *Plan) historyOf(chain int) (rules.ChainRemains, error) {
 	if proven := history.Proven; proven < history.Head && (p.mayEndEarly || proven < final) {
 		p.loss("the proof that the blocks %d to %d of %s are the FINAL ones: if others of those numbers were final, their "+
 			"transactions are undone", proven+1, history.Head, name)
-	}
-	if gaps := int(history.Head-history.Shared) - len(history.Later); gaps > 0 {
-		p.loss("the lists of transactions of %d blocks of %s: their balances stay, but their receipts count as broken", gaps, name)
 	}
 	p.term("continues %s from block %d, with its balances", name, history.Head)
 	return history, err

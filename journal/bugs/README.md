@@ -1027,5 +1027,6 @@ The command removes the last three from a bug that is no longer open.
 | 2400 | [A renewal of the certificates made a recovery ignore intact pages](2400-renewal-voids-the-cashbook.md) | fixed |
 | 2401 | [A second successor paid the promises that the first had inherited, kept or paid](2401-second-successor-pays-inherited-promises-again.md) | fixed |
 | 2402 | [An undone first surety deposit stopped a chain that needed none](2402-undone-first-surety-stops-a-chain.md) | fixed |
+| 2403 | [A plan did not say that a removed chain's receipts would count as broken](2403-plan-omits-a-removed-chains-lost-blocks.md) | fixed |
 
 <!-- end of generated -->
