@@ -59,15 +59,7 @@ func (w *world) startPayouts() {
 	m.startedAt = w.now()
 	m.payee = crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("payee")))
 	if w.script.keepsRecord && anyOf(true, false) {
-		m.guaranteed = anyOf(w.of(config.ChainRole)...)
-		m.guarantor = w.orderDeposit(suretyEther, "--surety", m.guaranteed.Name)
-		m.pledgedAt = w.now()
-		member := w.of(config.Settlement)[0]
-		w.insist(nothingLost, member, "its latest block", func() error {
-			_, err := w.readers.settlementBlock(member, "latest")
-			return err
-		})
-		m.pledgedBy = w.readers.height
+		w.pledgeSurety()
 	}
 	m.hidden = w.claimHidden(0, crypto.PubkeyToAddress(m.payee.PublicKey), genesis.Ether(1))
 	for _, key := range w.payers() {
@@ -81,6 +73,20 @@ func (w *world) startPayouts() {
 	if anyOf(true, false) {
 		w.depositFromChain()
 	}
+}
+
+// pledgeSurety gives some chain a surety.
+func (w *world) pledgeSurety() {
+	m := &w.money
+	m.guaranteed = anyOf(w.of(config.ChainRole)...)
+	m.guarantor = w.orderDeposit(suretyEther, "--surety", m.guaranteed.Name)
+	m.pledgedAt = w.now()
+	member := w.of(config.Settlement)[0]
+	w.insist(nothingLost, member, "its latest block", func() error {
+		_, err := w.readers.settlementBlock(member, "latest")
+		return err
+	})
+	m.pledgedBy = w.readers.height
 }
 
 // signHidden returns a receipt for a promise that no sequencer has made.

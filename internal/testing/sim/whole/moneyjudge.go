@@ -112,7 +112,7 @@ func (w *world) judgeSurety(final *outcome, left *big.Int) *big.Int {
 		if p.isPublished && slices.ContainsFunc(p.verdict.MissedLegs, isOnChain) {
 			heard, isOutage := w.outageAt(p, blocks)
 			if isOutage && heard >= w.money.pledgedBy { // Before that, nobody was listening for them.
-				w.judge.counts["penalties that an outage has spared a surety"]++
+				w.judge.counts[sparedByAnOutage]++
 				continue
 			}
 			most.Add(most, p.Penalty.ToBig())

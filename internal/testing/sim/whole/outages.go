@@ -4,12 +4,39 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/promise"
 )
+
+const sparedByAnOutage = "penalties that an outage has spared a surety"
+
+// missLegsInBothWays breaks promises of a chain that has a surety: by an outage of the sequencers, and by one of the chain.
+func (w *world) missLegsInBothWays() {
+	if w.money.guaranteed == nil {
+		w.pledgeSurety()
+	}
+	time.Sleep(time.Duration(5*w.Genesis.SettlementBlockMs) * time.Millisecond) // Settlement now listens for the sequencers.
+	chain, sequencers := nodes{w.money.guaranteed}, w.of(config.Sequencer)
+	untilDeadlines := time.Duration(int64(w.Genesis.GraceBlocks+20)*w.Genesis.SettlementBlockMs) * time.Millisecond
+	cut := w.inject(isolation, chain)
+	w.users.hurry()
+	time.Sleep(w.Tuning.LagLimit / 2)       // The chain still gets promises.
+	death := w.inject(powerCut, sequencers) // After a kill, their machines would still send the legs.
+	w.heal(cut)
+	time.Sleep(untilDeadlines)
+	w.heal(death)
+	if !w.settle() {
+		return
+	}
+	w.rest()
+	halt := w.inject(isolation, chain)
+	time.Sleep(untilDeadlines)
+	w.heal(halt)
+}
 
 // A liveness is what one settlement block says of the sequencers.
 type liveness struct {

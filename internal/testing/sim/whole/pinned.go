@@ -12,6 +12,7 @@ import (
 
 // These bugs explain no violation. They only name scripts.
 const (
+	suretyPaysForOutage   = 1508
 	etherIsMisplaced      = 1597
 	witnessesAreAwaited   = 1852
 	expiryIsInDoubt       = 1902
@@ -22,6 +23,7 @@ const (
 
 // pinned has a script for each bug that seeds have shown. Its faults are fixed, so no change of code reshuffles them.
 var pinned = map[knownBug]script{
+	suretyPaysForOutage:   {"legs die with the sequencers, and then with their chain", (*world).missLegsInBothWays, true},
 	etherIsMisplaced:      {"the record forgets a penalty that was paid out", (*world).forgetAPenalty, false},
 	noCopyIsLeft:          {"a chain and all members lose their disks", (*world).loseEveryCopy, false},
 	newcomerIsAwaited:     {"the members restart before an added chain has run", (*world).restartBeforeAFirstStart, true},

@@ -76,6 +76,11 @@ func TestMembersElectOnceTheAbsentWitnessesAreWaived(t *testing.T) {
 	passPinned(t, witnessesAreAwaited, 3, "fault: power cut")
 }
 
+// Guarantees: G52.
+func TestASuretyRepaysItsChainsMissesAndNoOthers(t *testing.T) {
+	passPinned(t, suretyPaysForOutage, 2, sparedByAnOutage)
+}
+
 func TestASuccessorPutsAllEtherWhereItBelongs(t *testing.T) {
 	passPinned(t, etherIsMisplaced, pinnedNetworks, "successors")
 }
