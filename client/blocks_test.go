@@ -81,6 +81,22 @@ func TestARequestWithoutOptionsHasTheSameBlocksInEveryCopy(t *testing.T) {
 	}
 }
 
+func TestARefusedBundleIsRepeatedWithTheBlocksThatItIsBoundTo(t *testing.T) {
+	g := newTimedGateway(t, refusal.BlockFull)
+	c := clientOf(g.url)
+	pipeline := c.Pipeline(t.Context(), key)
+	pipeline.nonces["ferrow"] = 0
+	refused := pipeline.Send(Options{}, Call{Chain: "ferrow"}, Call{Chain: "ferrow"})
+	for range 2 {
+		if _, err := c.Promise(t.Context(), refused.Txs(), Options{}); !errors.Is(err, ErrBlockFull) {
+			t.Fatalf("got %v, want block_full", err)
+		}
+	}
+	if g.wantEqualCopies(t).Blocks == nil {
+		t.Error("the bundle names no blocks")
+	}
+}
+
 func TestARepeatGetsAPromiseThatIsOlderThanItsOwnBlocks(t *testing.T) {
 	c := clientOf(gateway(t, "keelhaul_promise", receipt()))
 	slot := Slot{OpenBlock: 510, Accepting: true, Time: time.Now(), ClosedUntil: network.Seal(promise.Leg{BlockNumber: 509})}

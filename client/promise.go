@@ -113,6 +113,9 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 			c.unresolved.remove(f.request.id())
 			c.clock.Store(nil) // The cut-off may have moved, or this machine may have slept.
 		}
+		if f.err != nil && f.calls != nil && f.copies.sent.binds(len(f.calls)) {
+			c.refusedBundles.add(f.request.id(), f.copies)
+		}
 	}
 }
 

@@ -52,11 +52,16 @@ func (s *sentCopies) differFrom(other *sentCopies) bool {
 }
 
 // recall reports whether an earlier call for a request has ended in ErrOutcomeUnknown. If so, the request takes over
-// what is known of that call's copies.
+// what is known of that call's copies. So does the repeat of a refused bundle, which is bound to that call's blocks.
 func (c *Client) recall(f *Future) (isUnresolved bool) {
-	earlier, isUnresolved := c.unresolved.find(f.request.id())
+	id := f.request.id()
+	earlier, isUnresolved := c.unresolved.find(id)
+	isKnown := isUnresolved
+	if !isKnown {
+		earlier, isKnown = c.refusedBundles.find(id)
+	}
 	switch asked := &f.request.Options; {
-	case isUnresolved && (asked.hasSameLimits(&earlier.asked) || asked.hasSameLimits(earlier.sent)):
+	case isKnown && (asked.hasSameLimits(&earlier.asked) || asked.hasSameLimits(earlier.sent)):
 		f.copies = earlier
 		f.copies.sent = new(*earlier.sent)
 		f.copies.sent.MinPenalty, f.copies.sent.Penalty = f.request.MinPenalty, f.request.Penalty

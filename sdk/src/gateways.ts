@@ -20,7 +20,7 @@ import { hashBatch, parseQuantity, parseReceipt, type Receipt, requestId as requ
 import { Turns } from './pacing.js'
 import type { SettlementRecord } from './record.js'
 import { signerOf } from './signer.js'
-import { chainIdOf, explainSpentNonce, rulesOutRequest, type SentCopies, UnresolvedRequests, unlessIncluded } from './unresolved.js'
+import { chainIdOf, explainSpentNonce, RecentRequests, rulesOutRequest, type SentCopies, unlessIncluded } from './unresolved.js'
 import { type CurrentNetwork, checkFoundReceipt, checkNewReceipt, verifySigner } from './verify.js'
 
 /**
@@ -48,7 +48,10 @@ export class Gateways {
   private known?: CurrentNetwork
   private fetchedMs = 0
   private pendingRefresh?: Promise<CurrentNetwork>
-  private readonly unresolved = new UnresolvedRequests()
+  /** The requests that have ended in `outcome_unknown`. */
+  private readonly unresolved = new RecentRequests()
+  /** The bound requests that this client has signed, and that have failed. A repeat needs the blocks that they are bound to. */
+  private readonly refusedBundles = new RecentRequests()
   private readonly clock = new SequencersClock((options) => this.slots(options))
   private readonly lookupTurns = new Turns(maxLookups)
 
@@ -140,6 +143,7 @@ export class Gateways {
           this.unresolved.remove(request)
           this.clock.forget()
         }
+        if (areNew && request.txs.some(isBound)) this.refusedBundles.add(request, copies)
         call.outcome = { error: Object.assign(error, { txs: request.txs, options: copies.sent }) }
       }
     }
@@ -147,10 +151,10 @@ export class Gateways {
     return calls.map((call) => call.outcome)
   }
 
-  /** Returns how a request is sent. If an earlier call with the same options is unresolved, it keeps that one's limits. */
+  /** Returns how a request is sent. If an earlier call with the same options is remembered, it keeps that one's limits. */
   private async planCopies(request: TimedRequest, earlier: SentCopies | undefined, isNew: boolean): Promise<SentCopies> {
     const { txs, calledMs, sender: _, absolute, ...asked } = request
-    const repeated = asRepeatOf(earlier, asked)
+    const repeated = asRepeatOf(earlier ?? this.refusedBundles.find(request), asked)
     if (repeated) return repeated
     const chainIds = txs.map(chainIdOf)
     const wanted = absolute ?? (await this.absolute(asked, calledMs, chainIds))

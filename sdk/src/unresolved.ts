@@ -38,8 +38,8 @@ export type SentCopies = {
   haveOtherLimits: boolean
 }
 
-/** The latest requests that have ended in `outcome_unknown`. */
-export class UnresolvedRequests {
+/** The latest requests that were added, with their copies. */
+export class RecentRequests {
   private readonly ids = new Map<Hash, SentCopies>()
 
   add(request: Request, copies: SentCopies) {

@@ -53,6 +53,21 @@ test('a request without options has the same blocks in every copy', async (t) =>
   assert.ok(copies[0]?.blocks.every(({ min, max }) => Number(min) === 41 && Number(max) >= 48 && Number(max) < 60))
 })
 
+test('a refused bundle is repeated with the blocks that it is bound to', async (t) => {
+  const copies: Copy[] = []
+  const url = await serveMethods(t, {
+    keelhaul_network: () => network,
+    keelhaul_slots: () => slotsAt(41n),
+    eth_getTransactionCount: () => '0x0',
+    keelhaul_promise: (copy: Copy) => copies.push(copy) && 'block_full',
+  })
+  const { keelhaul } = createClient({ account: signer, transport: http(url) }).extend(keelhaulActions())
+  const refusal = await keelhaul.send({ calls: ['1', '2'].map((chain) => ({ chain, to: zeroAddress })) }).catch((error) => error)
+  for (let i = 0; i < 2; i++) await assert.rejects(keelhaul.promise({ txs: refusal.txs }), { reason: 'block_full' })
+  assert.equal(copies[0]?.blocks.length, 2)
+  assert.deepEqual(copies, [copies[0], copies[0], copies[0]])
+})
+
 test('a repeat gets a promise that is older than its own blocks', async (t) => {
   await (await clientOf(t, { keelhaul_slots: () => slotsAt(50n), keelhaul_promise: () => good })).promise({ txs })
 })
