@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ecdsa"
@@ -74,8 +75,9 @@ func (c *Client) Cancel(ctx context.Context, key *ecdsa.PrivateKey, originals []
 // Replace signs calls with the nonces that the key has used in originals, asks for one promise for them, and waits until
 // final blocks have used those nonces. At most one transaction lands for each nonce, whatever fails. There is one call
 // for each nonce, in their order and on the same chain; without any, those of Network.CallsOf are used. The originals may
-// include other senders' legs, and several versions with one nonce. A call without a Tip outbids them by a wei if its
-// MaxGasPrice allows, which takes it past an original that waits on the same connection.
+// include other senders' legs, and several versions with one nonce, of which the original comes first. A later version
+// that does what the call does instead counts as a new transaction. A call without a Tip outbids them all by a wei if
+// its MaxGasPrice allows, which takes it past an original that waits on the same connection.
 //
 // A promise cannot be withdrawn, so originals that have one win unless it breaks. The error is nil only if the Winner is
 // ReplacementWon. It is ErrAlreadyIncluded if an original has landed, and ErrOutcomeUnknown if the new transactions may
@@ -248,10 +250,28 @@ func (r *replacer) winnerOf(use nonceUse) Winner {
 		case fate == LegPruned:
 			return WinnerPruned
 		case i < r.originals:
-			return OriginalWon
+			return r.winnerIfLanded(i)
 		default:
 			return ReplacementWon
 		}
+	}
+	return OtherWon
+}
+
+// winnerIfLanded returns the winner of the nonce that a given transaction has used. The first one with that nonce is the
+// original. A later one that does something else comes from an earlier call, which may have asked for the same as this one.
+func (r *replacer) winnerIfLanded(i int) Winner {
+	tx, use := r.watch.txs[i], r.watch.uses[i]
+	does := func(to *common.Address, value *big.Int, data []byte) bool {
+		hasTo := to == tx.To() || to != nil && tx.To() != nil && *to == *tx.To()
+		return hasTo && tx.Value().Cmp(cmp.Or(value, common.Big0)) == 0 && bytes.Equal(tx.Data(), data)
+	}
+	first, call := r.watch.txs[slices.Index(r.watch.uses, use)], r.calls[slices.Index(r.nonces, use)]
+	switch {
+	case does(first.To(), first.Value(), first.Data()):
+		return OriginalWon
+	case does(&call.To, call.Value, call.Data):
+		return ReplacementWon
 	}
 	return OtherWon
 }
@@ -295,7 +315,7 @@ func (r *replacer) outcome(failure error) (*Replacement, error) {
 	case result.Winner == NoWinnerYet && r.mayLand:
 		return result, fmt.Errorf("%w: either the originals or the new transactions may still land (%v)", ErrOutcomeUnknown, failure)
 	case slices.Contains(result.Originals, LegLanded):
-		return result, fmt.Errorf("%w: of the originals, each is %v; do not repeat those that have landed", ErrAlreadyIncluded, result.Originals)
+		return result, fmt.Errorf("%w: of the given transactions, each is %v; do not repeat those that have landed", ErrAlreadyIncluded, result.Originals)
 	case result.Winner == NoWinnerYet:
 		return result, fmt.Errorf("%w; the originals may still land", failure)
 	case slices.Contains(result.Originals, LegPruned):

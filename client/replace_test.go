@@ -27,7 +27,8 @@ type contest struct {
 	Name             string
 	Replaces, Breaks bool
 	// Answers are those of keelhaul_promise, and Nonces says who uses each nonce. "new" means the transaction that got the
-	// receipt, or whose outcome was unknown.
+	// receipt, or whose outcome was unknown. "earlier" and "copy" mean one that is given after the originals: a cancellation,
+	// or the same payment.
 	Answers, Nonces []string
 	Winner          Winner
 	Originals       []LegFate
@@ -86,7 +87,8 @@ func (c *contest) inclusion(p jsonrpc.Params) (any, error) {
 	var hash common.Hash
 	err := p.Bind(&hash)
 	for nonce, user := range c.Nonces {
-		if user == "original" && hash == c.originals[nonce].Hash() || user == "new" && hash == c.admitted[uint64(nonce)] {
+		isGivenLast := (user == "earlier" || user == "copy") && hash == c.originals[len(c.originals)-1].Hash()
+		if isGivenLast || user == "original" && hash == c.originals[nonce].Hash() || user == "new" && hash == c.admitted[uint64(nonce)] {
 			return object{"blockNumber": "0x1f5"}, err
 		}
 	}
@@ -124,11 +126,20 @@ func TestAReplacementSaysWhichTransactionsHaveLanded(t *testing.T) {
 		t.Run(c.Name, func(t *testing.T) {
 			t.Parallel()
 			c.admitted = map[uint64]common.Hash{}
-			for nonce := range uint64(len(c.Nonces)) {
+			give := func(nonce uint64, to common.Address, value, feeCap int64) {
 				c.originals = append(c.originals, types.MustSignNewTx(key, types.LatestSignerForChainID(common.Big1), &types.DynamicFeeTx{
-					ChainID: common.Big1, Nonce: nonce, To: &common.Address{1}, Value: big.NewInt(7), Gas: 21_000,
-					GasFeeCap: big.NewInt(1e9), GasTipCap: big.NewInt(5e8),
+					ChainID: common.Big1, Nonce: nonce, To: &to, Value: big.NewInt(value), Gas: 21_000,
+					GasFeeCap: big.NewInt(feeCap), GasTipCap: big.NewInt(5e8),
 				}))
+			}
+			for nonce := range uint64(len(c.Nonces)) {
+				give(nonce, common.Address{1}, 7, 1e9)
+			}
+			switch c.Nonces[0] {
+			case "earlier":
+				give(0, crypto.PubkeyToAddress(key.PublicKey), 0, 2e9)
+			case "copy":
+				give(0, common.Address{1}, 7, 2e9)
 			}
 			client := clientOf(c.serve(t))
 			replace := func() (*Replacement, error) { return client.Cancel(t.Context(), key, c.originals, 0) }

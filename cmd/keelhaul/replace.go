@@ -115,7 +115,7 @@ func (c *cancelCmd) report(r *client.Replacement, err error) error {
 	} else {
 		fmt.Println(winnerTexts[r.Winner])
 		for i, fate := range r.Originals {
-			fmt.Printf("  The original %s %s.\n", c.Tx[i].tx.Hash(), fateTexts[fate])
+			fmt.Printf("  The given %s %s.\n", c.Tx[i].tx.Hash(), fateTexts[fate])
 		}
 		for i, fate := range r.Fates {
 			fmt.Printf("  The new %s %s.\n", r.Txs[i].Hash(), fateTexts[fate])

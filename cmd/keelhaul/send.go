@@ -223,7 +223,7 @@ func (c *sendCmd) signAndSend(
 	if c.OutTxs != "" {
 		options.OnSigned = func(signed client.Request) error {
 			if terms := flagsFor(gateways.Network(), signed.Options); options.Binding == client.BindAlways {
-				fmt.Fprintf(os.Stderr, "The transactions in %s are bound to these terms, which report-split needs:%s\n", c.OutTxs, terms)
+				fmt.Fprintf(os.Stderr, "The transactions in %s are bound to these terms, which send --tx and report-split need:%s\n", c.OutTxs, terms)
 			}
 			return saveTxs(c.OutTxs, signed.Txs)
 		}

@@ -125,7 +125,7 @@ func replaceByCommand(t *testing.T, network *harness.Network, c *client.Client) 
 	var sending sync.WaitGroup
 	block := fmt.Sprintf("ferrow=%d..", restingBlocks(t, c)[0].Min)
 	sending.Go(func() {
-		keelhaul("exit status 1", `report-split needs: --block ferrow=\d+\.\.\d+ --block quay=.*nonce_too_low`, "send", "ferrow", "quay", "--to", p.payee.Hex(), "--value", "1", "--block", block, "--out-txs", file)
+		keelhaul("exit status 1", `report-split need: --block ferrow=\d+\.\.\d+ --block quay=.*nonce_too_low`, "send", "ferrow", "quay", "--to", p.payee.Hex(), "--value", "1", "--block", block, "--out-txs", file)
 	})
 	var txs []byte
 	harness.Eventually(t, "send has saved its transactions", func() (err error) {

@@ -75,6 +75,8 @@ export class Replacer {
   private readonly originals: readonly Watched[]
   /** For each of the account's nonces, the first original that has it. */
   private readonly targets: Watched[] = []
+  /** The new call for each target. */
+  private calls: readonly Call[] = []
   private receipt: Receipt | null = null
   /** Is set once new transactions have or may have a promise. */
   private mayLand = false
@@ -97,8 +99,8 @@ export class Replacer {
   }
 
   cancel(maxGasPrice: bigint | undefined, signal: AbortSignal | undefined): Promise<Replacement> {
-    const calls = this.targets.map(({ use }) => ({ chain: use.chain, to: use.sender, maxGasPrice }))
-    return this.run({ calls, options: { bind: false }, mayBePartial: true }, signal)
+    this.calls = this.targets.map(({ use }) => ({ chain: use.chain, to: use.sender, maxGasPrice }))
+    return this.run({ options: { bind: false }, mayBePartial: true }, signal)
   }
 
   replace(given: readonly Call[] | undefined, options: SendOptions, signal: AbortSignal | undefined): Promise<Replacement> {
@@ -108,7 +110,8 @@ export class Replacer {
       const advice = 'give one call for each nonce of the originals, in their order and on the same chain'
       throw new KeelhaulError('malformed', `malformed: ${advice}`)
     }
-    return this.run({ calls, options, mayBePartial: false }, signal)
+    this.calls = calls
+    return this.run({ options, mayBePartial: false }, signal)
   }
 
   /** Sends the calls until they have a promise or cannot get one, and waits for the winner. */
@@ -134,10 +137,10 @@ export class Replacer {
 
   /** Asks for a promise for the calls whose nonces are free, and returns the error. It repeats a request that can still serve. */
   private async send(plan: Plan): Promise<unknown> {
-    const { calls, options, mayBePartial } = plan
+    const { options, mayBePartial } = plan
     const { gateways, fees } = this.services
     const legs = this.targets
-      .map(({ use }, i) => ({ use, call: calls[i] as Call }))
+      .map(({ use }, i) => ({ use, call: this.calls[i] as Call }))
       .filter(({ use }) => !mayBePartial || this.winnerOf(use) === 'open')
     const onSigned: SendOptions['onSigned'] = async (signed) => {
       await options.onSigned?.(signed)
@@ -169,7 +172,18 @@ export class Replacer {
     const decisive = this.watch.all.find(({ use, fate }) => use.id === id && fate !== 'replaced')
     if (!decisive) return 'other'
     if (decisive.fate === 'open' || decisive.fate === 'pruned') return decisive.fate
-    return this.originals.includes(decisive) ? 'original' : 'replacement'
+    return this.originals.includes(decisive) ? this.winnerIfLanded(decisive) : 'replacement'
+  }
+
+  /**
+   * Returns the winner of the nonce that a given transaction has used. The first one with that nonce is the original. A
+   * later one that does something else comes from an earlier call, which may have asked for the same as this one.
+   */
+  private winnerIfLanded({ tx, use }: Watched): Winner {
+    const i = this.targets.findIndex((target) => target.use.id === use.id)
+    const effect = effectOf(parseTransaction(tx))
+    if (effect === effectOf(parseTransaction((this.targets[i] as Watched).tx))) return 'original'
+    return effect === effectOf(this.calls[i] as Call) ? 'replacement' : 'other'
   }
 
   private winner(): Winner {
@@ -196,7 +210,7 @@ export class Replacer {
     if (result.winner === 'replacement') return result
     if (result.winner === 'open' && this.mayLand)
       throw error('outcome_unknown', `either the originals or the new transactions may still land (${failure})`)
-    if (originals.includes('landed')) throw error('already_included', `of the originals, each is ${originals}; ${advice}`)
+    if (originals.includes('landed')) throw error('already_included', `of the given transactions, each is ${originals}; ${advice}`)
     if (result.winner === 'open') throw error(asKeelhaulError(failure).reason, `the originals may still land (${failure})`)
     if (originals.includes('pruned')) throw error('outcome_unknown', 'a nonce is used, and the chain no longer knows by which transaction')
     if (fates.includes('landed')) throw error('already_included', `of the new transactions, each is ${fates}; ${advice}`)
@@ -204,8 +218,8 @@ export class Replacer {
   }
 }
 
-/** `calls` has one for each target. `mayBePartial` is set if some may be sent without the others. */
-type Plan = { calls: readonly Call[]; options: SendOptions; mayBePartial: boolean }
+/** `mayBePartial` is set if some of the calls may be sent without the others. */
+type Plan = { options: SendOptions; mayBePartial: boolean }
 
 /**
  * Reports whether it is worth waiting after a request's error: for the cause to end, or for a transaction that has been
@@ -214,6 +228,11 @@ type Plan = { calls: readonly Call[]; options: SendOptions; mayBePartial: boolea
 function mayPass(error: unknown, options: SendOptions): boolean {
   const isTaken = isReason(error, 'nonce_too_low', 'sender_recovering', 'chain_lagging', 'already_included')
   return isTaken || isTransient(error) || (isOver(error) && !hasFixedEnd(options) && !isRelative(options))
+}
+
+/** Returns a text that is the same for calls that do the same. */
+function effectOf({ to, value = 0n, data = '0x' }: { to?: Hex | null; value?: bigint; data?: Hex }): string {
+  return `${to} ${value} ${data}`.toLowerCase()
 }
 
 /** Returns what a transaction does. */

@@ -7,7 +7,8 @@ import { readCases, scripted, sign } from './support.js'
 
 /**
  * The originals have the nonces 0, 1 and so on. `answers` are those of `keelhaul_promise`, and `nonces` says who uses each
- * nonce. "new" means the transaction that got the receipt, or whose outcome was unknown.
+ * nonce. "new" means the transaction that got the receipt, or whose outcome was unknown. "earlier" and "copy" mean one that is
+ * given after the originals: a cancellation, or the same payment.
  */
 type Case = {
   name: string
@@ -35,8 +36,9 @@ async function receiptFor(txs: Hex[]) {
 function play(c: Case, originals: Hex[]) {
   const [admitted, nextAnswer] = [new Map<number, Hash>(), scripted(...c.answers)]
   const isFree = (user: string, nonce: number) => user === 'free' || (user === 'new' && !admitted.has(nonce))
+  const last = keccak256(originals.at(-1) as Hex)
   const landed = (user: string, nonce: number) =>
-    ({ original: keccak256(originals[nonce] as Hex), new: admitted.get(nonce) })[user]
+    ({ original: keccak256(originals[nonce] as Hex), new: admitted.get(nonce), earlier: last, copy: last })[user]
   return {
     keelhaul_slots: () => [],
     keelhaul_promise: ({ txs }: { txs: Hex[] }) => {
@@ -60,6 +62,8 @@ describe('a replacement says which transactions have landed', { concurrency: tru
     test(c.name, async (t) => {
       const payment = { chainId: Number(chainId), to: `0x${'01'.repeat(20)}`, value: 7n, gas: 21_000n } as const
       const txs = await Promise.all(c.nonces.map((_, nonce) => signer.signTransaction({ ...payment, nonce, maxFeePerGas, maxPriorityFeePerGas })))
+      const extra = { earlier: { ...payment, to: signer.address, value: 0n }, copy: payment }[c.nonces[0] as string]
+      if (extra) txs.push(await signer.signTransaction({ ...extra, nonce: 0, maxFeePerGas: 2n * maxFeePerGas, maxPriorityFeePerGas }))
       const keelhaul = await clientOf(t, play(c, txs))
       const got = await keelhaul[c.replaces ? 'replace' : 'cancel']({ txs, account: signer }).catch((error) => error)
       const [replacement, reason] = got instanceof NotReplacedError ? [got.replacement, got.reason] : [got, undefined]
