@@ -16,6 +16,9 @@ import (
 
 // TestAGatewayThatStopsAnswersTheCallsThatItHasStarted uses calls that have left the backlog, and wait for their block.
 func TestAGatewayThatStopsAnswersTheCallsThatItHasStarted(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for over ten seconds")
+	}
 	s := newTestNetwork(t)
 	s.startLeader("sequencer-1", &fakeLeader{epoch: 1})
 	var hasLanded atomic.Bool

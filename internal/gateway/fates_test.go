@@ -156,6 +156,9 @@ func (r response) gist() string {
 }
 
 func TestEveryEntranceTellsTheFateOfAnOldRequest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for over ten seconds")
+	}
 	raw, hash := quoted(oldTx), fmt.Sprintf("[%q]", oldTx.Hash())
 	entrances := [][3]string{
 		{"/", "keelhaul_promise", `[{"txs":[` + raw + `]}]`},
@@ -441,6 +444,9 @@ func (s *testNetwork) wantGist(t *testing.T, path, method, params, want string) 
 }
 
 func TestAnUnknownHashIsRuledOutWhileAnOracleThatPrunesIsAway(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for over ten seconds")
+	}
 	for _, c := range []struct {
 		holds  time.Duration // The oracle that stays holds an hour.
 		prunes bool

@@ -46,6 +46,9 @@ func TestTheExpectedNonceCountsPromisesWhileNoLeaderAnswers(t *testing.T) {
 }
 
 func TestNoNonceIsExpectedWhileNobodySaysWhichArePromised(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for over ten seconds")
+	}
 	for _, held := range []map[string]string{nil, {"ferrow": "0x1"}, {"ferrow.standby": "0x4"}} {
 		if data := refuseWithoutALeader(t, held); !data.NonceUnknown || data.ExpectedNonce != 0 || uint64(data.ChainID) != ferrow {
 			t.Errorf("with the held nonces %v, the refusal has %+v", held, data)
