@@ -62,7 +62,7 @@ A few terms recur:
 - [cancel-and-replace.md](cancel-and-replace.md): The clients sign anew with the same nonces, and report what final blocks have.
 - [behind-proxies.md](behind-proxies.md): Clients work behind proxies, and errors quote only a URL's origin.
 - [limits-by-any-clock.md](limits-by-any-clock.md): Any clock can refuse an expiry, a first block dates a request, and
-  `maxBlocksAhead` keeps 300 ms for its way.
+  `maxBlocksAhead` keeps a second for its way.
 - [replacing-by-nonce.md](replacing-by-nonce.md): A higher fee for the same nonce goes ahead of a waiting request, and evicts nothing.
 - [unknown-is-no-value.md](unknown-is-no-value.md): What no node can tell is left out, and a look-up says how far back it reaches.
 
@@ -213,6 +213,7 @@ A few terms recur:
 
 ## Testing
 
+- [ci.md](ci.md): `make test` runs lanes in three stages, and each real network waits for the cores that it names.
 - [simulation.md](simulation.md): A seeded simulation drives the nodes' real logic, and found nine bugs in its first
   runs.
 - [whole-nodes.md](whole-nodes.md): The shipped commands run on a simulated kernel. Its seeds found 9 of 20 old bugs.

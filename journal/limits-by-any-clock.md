@@ -1,7 +1,7 @@
 # A request's limits hold by every clock, and across an override
 
 Decided for release 6, and still so. Any clock can keep a request from being admitted, and only the book's own time makes that
-final. After an override, only a first block dates a request. `maxBlocksAhead` keeps an allowance, of 300 ms.
+final. After an override, only a first block dates a request. `maxBlocksAhead` keeps its allowance of 1 s.
 
 ## Expiry (bug 2161)
 
@@ -50,13 +50,18 @@ them. A quarter of the bench's requests accept only the next block. Each run is 
 | --- | --- | --- |
 | none | 21 | failed in 3 runs of 6 |
 | 50 ms | 0; an earlier trial had 26 of 3,600 on a busier host | not run |
-| **300 ms** | 0 | passed in 5 runs of 5 |
+| 300 ms | 0 | passed in 5 runs of 5 |
 | 1 s, as before | not run | |
 
 A request that arrives just before a cut-off must be either refused or counted from the next block. G30 to G32 promise that
-nothing is refused, so an allowance stays. 300 ms is the delay at which a chain is refused anyway, so a host that stalls for longer
-already fails those guarantees. Whoever prefers the refusal names `max`, as both clients do. To try no allowance, set
+nothing is refused, so an allowance stays. Whoever prefers the refusal names `max`, as both clients do. To try no allowance, set
 `transitAllowance` to 0.
+
+We first chose 300 ms, the delay at which a chain is refused anyway. That overlooked failovers: a request that is on its way when
+the leader dies waits for the next one. On busy cores `TestGatewaysComeAndGoAndNothingIsRefused` then failed in 10 runs of 11, with
+up to 29 refusals, and release 5 in 4 of 13, with one or two. On quiet cores it passed three times with either value. One pair of
+runs on overloaded cores, which differed only in the allowance, had 47 refusals with 300 ms and 10 with 1 s. That is thin
+evidence for the cause, but it all points one way, so the second is back.
 
 One design would be exact and refuse nothing: the leader closes a block only once every gateway has sent what arrived before
 the cut-off. It lets one slow gateway move every cut-off, and was not built.

@@ -9,9 +9,9 @@ import (
 
 const (
 	// transitAllowance is how long a request may take into the book of a healthy network, with its blocks still counting from
-	// its arrival there. Without it, a calm network would refuse the requests that arrive just before a cut-off. It equals
-	// the delay from which a chain counts as lagging. See journal/limits-by-any-clock.md.
-	transitAllowance = 300 * time.Millisecond
+	// its arrival there. Without it, a calm network would refuse the requests that arrive just before a cut-off. It also
+	// covers a failover on a busy host. See journal/limits-by-any-clock.md.
+	transitAllowance = time.Second
 	// maxHeartbeatGap is the time of ten heartbeats.
 	maxHeartbeatGap = 250 * time.Millisecond
 )

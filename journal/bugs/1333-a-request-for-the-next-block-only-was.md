@@ -1,7 +1,10 @@
 # 1333. A request for the next block only was executed in a later one
 
-- **State:** limit
+- **State:** partly fixed
 - **Found by:** an independent check
+- **Kind:** wrong answer
+- **Known issue:** Over plain JSON-RPC, a delay of up to 1 s that the gateway has not yet noticed can move
+  `maxBlocksAhead` on to later blocks. Both clients name exact blocks (G49).
 - **How it showed:** While a chain restarted, a bundle with `maxBlocksAhead: 1` was held for 2.7 s, and promised a block
   late.
 - **Cause:** The book counted from its own first sight of the request, whatever time it had spent in a hold, a failover
@@ -16,8 +19,9 @@
   over G30. The rule starts at `finish-upgrade`. The default of three blocks still counts from the book.
 - **Test:** `TestBlocksAheadCountFromTheArrivalAtTheGateway`, `TestARequestThatIsNotHeldCountsFromItsArrival`,
   `TestANewGatewayHoldsTermsUntilItHearsALeader` and `TestARequestThatAFaultDelaysGetsNoAllowance`.
-- **Later:** The second became 300 ms, and Keelhaul's clients name an exact `max` in every request.
+- **Later:** Keelhaul's clients name an exact `max` in every request. An allowance of 300 ms broke G32 in failovers on a busy host.
   Without any allowance, a calm network refused 21 of 44,919 requests, and a rolling restart broke G30 in three runs of six.
   See [limits-by-any-clock.md](../limits-by-any-clock.md).
-- **Limit:** A request that arrives a moment before a cut-off cannot reach the book in time. So it must be either refused, against
-  G30 to G32, or counted from the next block. `maxBlocksAhead` does the second for at most 300 ms, and `max` does the first.
+- **What remains:** A request that arrives a moment before a cut-off cannot reach the book in time. So it must be either refused, against
+  G30 to G32, or counted from the next block. `maxBlocksAhead` does the second for at most 1 s, and `max` does the first.
+  Some allowance is needed, but nothing proves that it must be a whole second. One that grows only in a failover is untried.

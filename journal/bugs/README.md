@@ -634,7 +634,7 @@ The command removes the last three from a bug that is no longer open.
 | 1330 | [A chain that was cut off from settlement answered `latest` without a final payment](1330-latest-is-older-than-the-final-block.md) | fixed |
 | 1331 | [A look-up went final, null, final while an oracle restarted](1331-look-up-null-while-the-archive-is-away.md) | fixed |
 | 1332 | [A successor gave null for inherited promises](1332-successor-denies-inherited-promises.md) | fixed |
-| 1333 | [A request for the next block only was executed in a later one](1333-a-request-for-the-next-block-only-was.md) | limit |
+| 1333 | [A request for the next block only was executed in a later one](1333-a-request-for-the-next-block-only-was.md) | partly fixed |
 | 1334 | [A waiting request with a first block lost its last](1334-a-waiting-request-with-a-first-block-lost.md) | fixed |
 | 1335 | [In the SDK, a second `outcome_unknown` had no `options`](1335-second-unknown-loses-options.md) | fixed |
 | 1336 | [`eth_sendBundle` ignored `revertingTxHashes` on an EVM chain](1336-bundle-that-permits-no-revert.md) | fixed |
