@@ -1028,6 +1028,7 @@ The command removes the last three from a bug that is no longer open.
 | 2401 | [A second successor paid the promises that the first had inherited, kept or paid](2401-second-successor-pays-inherited-promises-again.md) | fixed |
 | 2402 | [An undone first surety deposit stopped a chain that needed none](2402-undone-first-surety-stops-a-chain.md) | fixed |
 | 2403 | [A plan did not say that a removed chain's receipts would count as broken](2403-plan-omits-a-removed-chains-lost-blocks.md) | fixed |
+| 2404 | [After the upgrade of an older successor, a lost penalty is paid a second time](2404-upgrade-pays-a-prepaid-penalty-twice.md) | limit |
 | 2420 | [A refused bundle gets `bundle_required` when its own client repeats it](2420-refused-bundle-cannot-be-repeated.md) | fixed |
 | 2421 | [A second `cancel` says that the original has landed when the first cancellation has](2421-landed-cancellation-called-the-original.md) | fixed |
 
