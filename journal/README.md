@@ -307,6 +307,8 @@ has the latest figures.
 - [runs/figures-of-release-4.md](runs/figures-of-release-4.md): Release 4 meets 15 ms on a quiet host, and every workload
   had a clean audit. One run stalled for seconds with no fault.
 - [runs/seeds-of-release-5.md](runs/seeds-of-release-5.md): Fresh seeds of whole nodes by commit, and what failed.
+- [runs/review-of-judges-in-release-6.md](runs/review-of-judges-in-release-6.md): Which changed tests and judges had become looser,
+  and which bugs were closed too soon.
 
 ## Old words, for readers of old commits
 

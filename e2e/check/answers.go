@@ -5,6 +5,8 @@ import (
 	"math/big"
 	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
 )
 
 // checkAnswers verifies each receipt for a request (G7), and checks every later answer against the first receipt (G6).
@@ -156,6 +158,10 @@ func (j *judge) checkNonces() {
 	}
 	for _, h := range j.requests {
 		for _, call := range h.calls {
+			if call.Refusal != nil && call.Refusal.isAboutNonce() && call.Refusal.Data.ExpectedNonce == nil {
+				j.expect(pendingNonce, j.mayNotKnowNonce(h, call),
+					"request %d got %s without a nonce at %s, in a calm network", h.index, call.outcome(), timeOfDay(call.Answered))
+			}
 			a, reported, ok := reportedNonce(h, call)
 			if !ok {
 				continue
@@ -176,6 +182,24 @@ func (j *judge) checkNonces() {
 	}
 }
 
+// mayNotKnowNonce reports whether the recording shows a cause for a refusal without a nonce (G11): a gap or an undecided
+// request around the call, or an earlier leg of its sender that has missed.
+func (j *judge) mayNotKnowNonce(h *requestHistory, call Call) bool {
+	const margin = failoverGapMs * time.Millisecond
+	isAround := func(from, until time.Time) bool {
+		return from.Before(call.Answered.Add(margin)) && until.After(call.Sent.Add(-margin))
+	}
+	hasMissed := func(earlier *requestHistory) bool {
+		return earlier.sender == h.sender && earlier.sent.Before(call.Answered) && slices.ContainsFunc(earlier.txs, func(tx *types.Transaction) bool {
+			_, isIncluded := j.included[tx.Hash()]
+			return !isIncluded
+		})
+	}
+	return slices.ContainsFunc(j.gaps, func(g gap) bool { return isAround(g.start, g.start.Add(g.length)) }) ||
+		slices.ContainsFunc(j.Calls, func(c Call) bool { return c.Method == methodPromise && !c.isDecided() && isAround(c.Sent, c.Answered) }) ||
+		slices.ContainsFunc(j.promised, hasMissed)
+}
+
 // reportedNonce returns the next nonce that a call's answer states, if the answer is a pending nonce or a refusal for a
 // wrong nonce.
 func reportedNonce(h *requestHistory, call Call) (a account, nonce number, ok bool) {
@@ -184,8 +208,7 @@ func reportedNonce(h *requestHistory, call Call) (a account, nonce number, ok bo
 		if data.ExpectedNonce == nil {
 			return account{}, 0, false
 		}
-		isAboutNonce := data.Reason == "nonce_too_low" || data.Reason == "nonce_too_high"
-		return account{h.sender, data.ChainID}, *data.ExpectedNonce, isAboutNonce
+		return account{h.sender, data.ChainID}, *data.ExpectedNonce, call.Refusal.isAboutNonce()
 	}
 	if call.Method != methodNonce {
 		return account{}, 0, false

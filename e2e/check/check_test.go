@@ -240,6 +240,11 @@ var doctorings = []doctoring{
 		r.Calls = append(r.Calls, Call{Request: len(r.Requests), Method: methodPromise, Sent: r.Start, Answered: r.End, Refusal: refusal})
 		r.Requests = append(r.Requests, s.compose(Request{}, r.Network.Chains[:1]).Request)
 	}},
+	{"a calm network names no nonce", pendingNonce, func(r *Recording) {
+		s, calm := newSender(&recorder{own: map[common.Hash]bool{}}, newKey(), 0, nil), r.Start.Add(-time.Minute)
+		r.Calls = append(r.Calls, Call{Request: len(r.Requests), Method: methodPromise, Sent: calm, Answered: calm, Refusal: refusalFor("nonce_too_low")})
+		r.Requests = append(r.Requests, s.compose(Request{}, r.Network.Chains[:1]).Request)
+	}},
 	{"an old paid request has expired", samePromise, func(r *Recording) {
 		late := r.End.Add(archiveAge)
 		r.Calls = append(r.Calls, Call{

@@ -23,6 +23,10 @@ type Refusal struct {
 	}
 }
 
+func (r *Refusal) isAboutNonce() bool {
+	return r.Data.Reason == "nonce_too_low" || r.Data.Reason == "nonce_too_high"
+}
+
 func (r *Refusal) Error() string { return fmt.Sprintf("%s (%d)", r.Data.Reason, r.Code) }
 
 // The JSON-RPC error codes of refusals that are about the service, and not about the request. docs/api.md lists them.

@@ -389,6 +389,11 @@ func (s *testNetwork) checkAnswer(path, method, params, unwanted string) func() 
 
 var exactLookUp = fmt.Sprintf(`[%q,{"exact":true}]`, oldTx.Hash())
 
+func TestAPlainLookUpDoesNotCallAPromiseBrokenWhoseLegHasLanded(t *testing.T) {
+	s := past{verdict: "broken", atDeadline: true, hasLanded: true}.start(t)
+	knownbug.Expect(t, 1565, s.checkLookUp("broken:landed"))
+}
+
 func TestAPromiseWhoseLegLandsLateIsNotCalledBroken(t *testing.T) {
 	for want, p := range map[string]past{
 		"paid:landed":   {verdict: "broken", atDeadline: true, hasLanded: true},

@@ -50,6 +50,7 @@ func TestEveryWeiKeepsItsOwnerThroughRandomRecoveries(t *testing.T) {
 		for seed := range *histories {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
+				counts.add("histories")
 				e := newEconomy(t, network, seed, counts)
 				for range 3 {
 					e.play(e.IntN(60))
@@ -60,7 +61,7 @@ func TestEveryWeiKeepsItsOwnerThroughRandomRecoveries(t *testing.T) {
 		}
 	})
 	t.Log(counts.counts)
-	if counts.counts["recoveries"] < 300 { // Only some seeds were asked for.
+	if counts.counts["histories"] < 100 { // Only some seeds were asked for.
 		return
 	}
 	for _, event := range []string{
@@ -158,6 +159,7 @@ func (e *economy) reckon(before *moment, surety int64, verdicts *record.BlockVer
 	for chain, final := range e.final {
 		e.exchange(before.final[chain], final)
 		for _, b := range final.after(before.final[chain].number()) {
+			e.wasFinal[b.hash] = true
 			if slices.Contains(unnamedDeposits(e.Transit.Chains[chain], final), b) {
 				e.t.Fatalf("the deposit in block %d of chain %d has not landed", b.number(), chain)
 			}
@@ -185,9 +187,15 @@ func (e *economy) reckon(before *moment, surety int64, verdicts *record.BlockVer
 		}
 	}
 	for _, m := range verdicts.Movements {
-		if m.Cause == ledger.PaidOut {
-			e.owned.move(m.Account, m.To, weiOf(m.Amount))
+		if m.Cause != ledger.PaidOut {
+			continue
 		}
+		signed, isSigned := e.orders[m.Account]
+		if !isSigned || m.To != signed.To || m.ChainID != signed.ChainID || m.Amount != signed.Amount {
+			e.t.Fatalf("block %d pays out %+v, and the order is %+v", e.Height, m, signed)
+		}
+		delete(e.orders, m.Account)
+		e.owned.move(signed.Account, signed.To, weiOf(signed.Amount))
 	}
 }
 
@@ -255,9 +263,6 @@ func (w *wreck) recover() {
 	survey, err := Inspect(Sources{FS: w.fs, Network: network, Dirs: []string{"/remains"}})
 	w.must(err)
 	defer survey.Close()
-	if len(survey.records)+len(survey.chains) == 0 {
-		return
-	}
 	now := time.UnixMilli(w.Config.TimeMs).Add(time.Duration(len(w.receipts)) * time.Minute)
 	claimFor := []time.Duration{time.Hour, time.Hour, time.Second}[w.IntN(3)] // The last lasts for one look-back.
 	p, err := survey.Plan(w.t.Context(), Choices{
@@ -265,14 +270,15 @@ func (w *wreck) recover() {
 	})
 	w.must(err)
 	w.t.Log(p)
-	height := p.record.state.Height
+	height, shown := p.record.state.Height, p.record.state.Height
 	if run := survey.cashbook; run != nil {
 		w.counts.addIf(run.Last.Height > height, "cashbooks beyond the record")
-		height = max(height, run.Height)
+		height, shown = max(height, run.Height), max(shown, run.Last.Height)
 	}
 	if height < w.booked {
 		w.t.Fatalf("the successor has the cashbook of block %d, and a disk has that of block %d", height, w.booked)
 	}
+	w.checkProven(p, &w.past[shown])
 	w.continueFrom(p, &w.past[height])
 	key, err := crypto.HexToECDSA(string(bytes.TrimSpace(p.files["keys/sequencer.signer"])))
 	w.must(err)
@@ -280,6 +286,18 @@ func (w *wreck) recover() {
 	w.begin(&config.Network{Dir: network.Dir, Genesis: p.next.Genesis.Founding(), Topology: p.next.Topology}, key)
 	w.counts.add("recoveries")
 	w.counts.addIf(len(w.Ledger.Debts) > 0, "debts")
+}
+
+// checkProven checks the recovery's word on which blocks were final, since that excuses payments. shown is the last moment
+// whose final blocks the record or a page names.
+func (w *wreck) checkProven(p *Plan, shown *moment) {
+	for chain, final := range shown.final {
+		head, proven := w.headOf(chain, p.chains[chain]), p.chains[chain].LastProven()
+		isTooLow, isTooHigh := head.has(final) && proven < final.number(), proven > 0 && !w.wasFinal[head.at(proven).hash]
+		if (isTooLow || isTooHigh) && !shown.hasLeft[chain] {
+			w.t.Fatalf("chain %d is said to be proven up to block %d, and the disks show block %d as final", chain, proven, final.number())
+		}
+	}
 }
 
 // continueFrom reckons what each owner has in a successor that has the cashbook of a moment.

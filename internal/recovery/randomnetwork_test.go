@@ -108,12 +108,17 @@ type economy struct {
 	// next has the transactions of a chain's next blocks, which it had received before a recovery.
 	next    [chainCount][]*payment
 	actions []*record.Action
-	gas     uint64 // rises with each transaction, so that no two are equal
+	// orders has each owner's payout in the open block.
+	orders map[common.Address]promise.Payout
+	// wasFinal has the blocks that any of the networks has taken as final.
+	wasFinal map[common.Hash]bool
+	gas      uint64 // rises with each transaction, so that no two are equal
 }
 
 func newEconomy(t *testing.T, network *config.Network, seed uint64, counts *tally) *economy {
 	e := &economy{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, counts: counts, signed: map[common.Hash]*payment{}, gas: 50_000}
 	g := network.Genesis
+	e.orders, e.wasFinal = map[common.Address]promise.Payout{}, map[common.Hash]bool{}
 	e.owned, e.paid = purse{operator: weiOf(*g.Escrow) + weiOf(*g.Bond)}, map[common.Hash]bool{}
 	for chain := range chainCount {
 		e.trees[chain], e.final[chain] = newBlockTree(g, chain)
@@ -139,6 +144,11 @@ func (e *economy) begin(network *config.Network, signer *ecdsa.PrivateKey) {
 	for _, node := range network.Of(config.ChainRole) {
 		chain := g.ChainOfNode(node.Name)
 		e.nodes = append(e.nodes, chainNode{name: node.Name, chain: chain, tip: e.final[chain]})
+	}
+	for _, final := range e.final {
+		for _, b := range final.after(0) {
+			e.wasFinal[b.hash] = true
+		}
 	}
 	e.remember()
 }
@@ -279,6 +289,7 @@ func (e *economy) payOut(key *ecdsa.PrivateKey) {
 		order.To = owners[e.IntN(len(owners))]
 	}
 	rulestest.Must(e.t, order.Sign(e.Config.Domain(), key))
+	e.orders[from] = *order
 	e.actions = append(e.actions, &record.Action{Payout: order, Tag: e.Uint64()})
 }
 
@@ -352,6 +363,7 @@ func (e *economy) endBlock() {
 		e.pages = append(e.pages, e.keepPage(e.Page()))
 	}
 	e.reckon(&before, surety, verdicts)
+	clear(e.orders)
 	if e.Height%4 == 0 { // A member that has just restarted must get the same page.
 		restarted, err := rules.Restore(e.Config, before.checkpoint)
 		rulestest.Must(e.t, err)

@@ -99,6 +99,22 @@ func TestAnEntryThatPlacesOthersAnewMayBeLateToo(t *testing.T) {
 	c.expectLegsIn(open + 3)
 }
 
+func TestALeadersSlotCountsItsCommitMargin(t *testing.T) {
+	c := newCluster(t)
+	leader := c.leader()
+	for range 2 { // One late commit says nothing about the next.
+		c.stalled = true
+		open := c.propose()
+		c.runUntil(c.seal(open))
+		c.stalled = false
+		c.run(10 * clusterStep)
+	}
+	slot, withoutMargin := leader.openSlot(0), leader.windows.OpenSlot(leader.now, 0, 0, false)
+	if slot.ClosedUntilMs <= withoutMargin.ClosedUntilMs {
+		t.Errorf("after late commits, blocks are closed until %d, and without a margin until %d", slot.ClosedUntilMs, withoutMargin.ClosedUntilMs)
+	}
+}
+
 func TestTheTimeForWhichAMachineWasSuspendedMakesAnEntryLate(t *testing.T) {
 	c := newCluster(t)
 	open := c.propose()

@@ -1,6 +1,6 @@
 # 1501. Ether that a contract sent to the deposit vault was lost for good
 
-- **State:** fixed
+- **State:** limit
 - **Found by:** an independent check, by reading
 - **How it showed:** The fix of 1131 refused only direct transfers. It was also reported as 1554.
 - **Cause:** Nothing counted what the vault gained otherwise.

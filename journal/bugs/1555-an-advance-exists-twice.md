@@ -1,6 +1,6 @@
 # 1555. Ether that a successor counts as an advance exists twice
 
-- **State:** fixed
+- **State:** limit
 - **Found by:** an independent check, by reading
 - **How it showed:** A chain had paid out a penalty that only lost blocks had awarded, and the escrow still held it until
   the receipt was claimed again.
@@ -8,7 +8,7 @@
 - **Fix:** [The cashbook](../cashbook.md). The members sign the pages, so a team's disk proves as much as the operator's. A
   payout that the team invents is in no page, and its block is left out. Release 5 had the escrow prepay an advance, but only
   on chains without a surety.
-- **Cost:** A successor that release 5 has made keeps any advance on a chain with a surety, which the account's next payments
+- **Limit:** A successor that release 5 has made keeps any advance on a chain with a surety, which the account's next payments
   settle. An honest one and a forged one left the same disks, and a forged one could take the whole escrow if the operator
   paid it.
 - **Test:** `TestAPenaltyThatLostBlocksHavePaidIsPaidOnceAndTakesNoOther`,

@@ -1,6 +1,6 @@
 # 1557. Splits and hidden receipts must be reported within minutes
 
-- **State:** fixed
+- **State:** limit
 - **Found by:** an independent check, by reading
 - **How it showed:** A lost or hidden receipt lapsed after 300 blocks, and a split after 390, or at an override. On a quiet
   chain, a split lapsed before it could be reported. It was also reported as 1519.

@@ -1,7 +1,10 @@
 # 1565. A promise is broken and paid, and its transaction lands afterwards
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a review of the documented limits
+- **Kind:** wrong answer
+- **Known issue:** The transaction of a promise that is broken and paid can still land, and without `{exact: true}` its look-up says
+  `broken`. Check each leg before you pay anew (G2).
 - **How it showed:** A chain that was away for over 30 s seals its overdue blocks with their legs. A user who has paid anew
   pays twice.
 - **Cause:** The verdict comes at the deadline, whether or not the chain has sealed.
@@ -18,3 +21,5 @@
 - **Later:** With `{exact: true}`, the stage is `broken` only if every leg has missed, and otherwise `paid`. Both clients and
   `keelhaul lookup` report that. The form without the option keeps its values, since the API's shapes are fixed. To be sure that
   a leg never lands, its sender uses its nonce. See [replacing-by-nonce.md](../replacing-by-nonce.md).
+- **Still open:** The leg still lands, and the attempt names fixes that were not built. For the look-up without the option,
+  `TestAPlainLookUpDoesNotCallAPromiseBrokenWhoseLegHasLanded` is expected to fail.

@@ -1,7 +1,11 @@
 # 2125. Without an oracle, a late request stops its sender for 10 s
 
-- **State:** limit
+- **State:** partly fixed
 - **Found by:** an independent tester
+- **Kind:** missed answer
+- **Known issue:** While no oracle answers, a late request can get `unavailable` with `limitsPassed` in place of `expired`. A
+  program that does not read that field keeps repeating it (G28).
+- **No test:** `TestALateRequestIsToldThatItsLimitsHavePassedWhileNoOracleAnswers` pins today's answer.
 - **How it showed:** With both oracles killed, a request whose block had closed got `unavailable`, and the payments
   behind it became late too. Release 4 said `expired` at once.
 - **Cause:** Since bug 1325, `expired` needs a search of the record. The clients repeat `unavailable` for 10 s, and hold
@@ -14,5 +18,6 @@
   `TestANewRequestExpiresAlthoughTheGatewayIsInDoubt`. For what is left,
   `TestALateRequestIsToldThatItsLimitsHavePassedWhileNoOracleAnswers`.
 - **Later:** After an override, the book vouches again for a request whose `min` lies beyond the lost log.
-- **Limit:** Only the record knows which promises broke before release 5, or which of the last grace period's was this request's. While no
+- **Still open:** Only the record knows which promises broke before release 5, or which of the last grace period's was this request's. While no
   oracle answers, `expired` could be false there. The refusal is then `unavailable` with `limitsPassed`, which is as final.
+- **Why it is no limit:** The members have the record too, and only lack an oracle's index of it. Nobody has tried to ask them.

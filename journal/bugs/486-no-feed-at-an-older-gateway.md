@@ -1,6 +1,6 @@
 # 486. At a gateway of an earlier version, a client has no feed
 
-- **State:** fixed
+- **State:** limit
 - **Found by:** an independent tester, who attacked the fix of bug 386
 - **How it showed:** At gateways of e44c46c, with the public limits, one account paid 400 times a second and waited for
   each verdict. About a quarter of the payments got `rate_limited`, as they do with the client of e44c46c. The client

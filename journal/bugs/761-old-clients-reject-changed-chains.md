@@ -1,6 +1,6 @@
 # 761. A client of release 1 stops when the list of chains changes
 
-- **State:** fixed
+- **State:** limit
 - **Found by:** reading the clients while the registry was built
 - **How it showed:** Both clients fetch the network every 10 s. Those of release 1 take any other list of chains for
   another network, and then fail every call. An independent check saw both do so. The old command connects each time, and

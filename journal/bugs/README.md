@@ -507,7 +507,7 @@ The command removes the last three from a bug that is no longer open.
 | 483 | [A rolling restart of the members ends their wait for a lost block](483-rolling-restart-ends-the-wait.md) | fixed |
 | 484 | [Short stalls between the followers keep a leader that serves nobody](484-stalls-between-followers-keep-a-lagging-leader.md) | fixed |
 | 485 | [While the oracles are down, a client's feed takes the rate that its payments need](485-feed-takes-the-rate-in-an-outage.md) | fixed |
-| 486 | [At a gateway of an earlier version, a client has no feed](486-no-feed-at-an-older-gateway.md) | fixed |
+| 486 | [At a gateway of an earlier version, a client has no feed](486-no-feed-at-an-older-gateway.md) | limit |
 | 487 | [A newer disk that is put back while settlement waits loses its later blocks](487-put-back-disk-loses-later-blocks.md) | fixed |
 | 488 | [During an upgrade, a restart just after an override leaves no leader](488-no-leader-after-override-during-upgrade.md) | fixed |
 | 489 | [One paused gateway locks a Go process out of its balancer](489-stuck-handshakes-lock-out-a-process.md) | fixed |
@@ -541,7 +541,7 @@ The command removes the last three from a bug that is no longer open.
 | 701 | [A second recovery gives the sequence numbers and the eras of a lost settlement group again](701-second-recovery-repeats-numbers.md) | limit |
 | 730 | [A leader that has just been paused promises sealed blocks of a distant chain](730-old-report-of-a-distant-chain.md) | fixed |
 | 760 | [A wallet's call is told that it was refused, although it won a promise](760-refused-after-winning-a-promise.md) | fixed |
-| 761 | [A client of release 1 stops when the list of chains changes](761-old-clients-reject-changed-chains.md) | fixed |
+| 761 | [A client of release 1 stops when the list of chains changes](761-old-clients-reject-changed-chains.md) | limit |
 | 800 | [An edit of network.toml during an upgrade keeps the old release from starting](800-an-edit-closes-the-way-back.md) | fixed |
 | 801 | [A network with zones cannot get a gateway on a new host](801-no-gateway-on-a-new-host-of-a-zone.md) | fixed |
 | 802 | [After an outage of settlement, the node that lacks legs can win with its short block](802-short-block-wins-after-an-outage.md) | fixed |
@@ -734,7 +734,7 @@ The command removes the last three from a bug that is no longer open.
 | 1430 | [While a follower was cut off, look-ups took 500 ms and lost their signatures](1430-cut-off-follower-costs-signatures.md) | fixed |
 | 1431 | [No command could pay out, deposit or send to a chain named `Quay`](1431-chain-with-capitals.md) | fixed |
 | 1432 | [A blob transaction was refused as `too_large`](1432-blob-refused-as-too-large.md) | fixed |
-| 1501 | [Ether that a contract sent to the deposit vault was lost for good](1501-contract-burns-ether-in-deposit-vault.md) | fixed |
+| 1501 | [Ether that a contract sent to the deposit vault was lost for good](1501-contract-burns-ether-in-deposit-vault.md) | limit |
 | 1502 | [`remove-chain` ended a chain's contracts with no stop, and its copies were erased](1502-removal-ends-contracts-unannounced.md) | fixed |
 | 1503 | [A successor left valid receipts unpaid](1503-successor-leaves-receipts-unpaid.md) | fixed |
 | 1504 | [A receipt that an override had lost lapsed after five minutes](1504-lost-receipts-lapse-after-five-minutes.md) | fixed |
@@ -742,11 +742,11 @@ The command removes the last three from a bug that is no longer open.
 | 1506 | [After a power cut, damage to the last second of a member's Raft log passed for a torn write](1506-damage-passes-for-a-torn-write.md) | fixed |
 | 1507 | [Two processes under one node's name can give a position twice](1507-two-processes-under-one-name.md) | fixed |
 | 1508 | [A surety repaid promises that the operator had lost](1508-surety-pays-for-the-operators-losses.md) | partly fixed |
-| 1509 | [A chain's disk has no copy in the first moments of an upgrade from 818bb0a](1509-a-chains-disk-has-no-copy-in-the.md) | fixed |
+| 1509 | [A chain's disk has no copy in the first moments of an upgrade from 818bb0a](1509-a-chains-disk-has-no-copy-in-the.md) | limit |
 | 1510 | [A promise that an override had lost looked like none](1510-lost-promise-reads-null.md) | fixed |
 | 1511 | [`pending` counted a leg that its chain had lost](1511-pending-nonce-counts-a-lost-leg.md) | fixed |
 | 1512 | [A repair takes one member's verdicts on trust](1512-a-repair-takes-one-members-verdicts-on-trust.md) | partly fixed |
-| 1513 | [Small departures from Ethereum's nodes](1513-small-departures-from-ethereum.md) | limit |
+| 1513 | [Small departures from Ethereum's nodes](1513-small-departures-from-ethereum.md) | partly fixed |
 | 1514 | [The audit passed over a chain that did not add up its accounts](1514-audit-passes-over-a-chain.md) | fixed |
 | 1515 | [Full disks stopped all members at once, with promises open](1515-full-disks-stopped-all-members.md) | fixed |
 | 1516 | [Some stores grow without bound](1516-some-stores-grow-without-bound.md) | open |
@@ -759,17 +759,17 @@ The command removes the last three from a bug that is no longer open.
 | 1524 | [A geth that loses its disk closes its chain for long](1524-a-geth-that-loses-its-disk-closes-its.md) | open |
 | 1527 | [An override can keep chains closed for over 45 s](1527-an-override-can-keep-chains-closed-for-over.md) | open |
 | 1529 | [A genesis with an escrow of 1,000 wei, or a `largePenalty` above `maxPenalty`, was accepted](1529-absurd-collateral-in-a-genesis.md) | fixed |
-| 1530 | [A simulated successor once called a promise honored whose leg had not landed](1530-simulated-successor-honored-a-lost-leg.md) | fixed |
+| 1530 | [A simulated successor once called a promise honored whose leg had not landed](1530-simulated-successor-honored-a-lost-leg.md) | partly fixed |
 | 1532 | [The simulation's judge reads for so long that the record is pruned meanwhile](1532-judge-outlasts-the-record.md) | fixed |
 | 1535 | [Requests are refused for 25 s after a stall](1535-requests-are-refused-for-25-s-after-a.md) | limit |
 | 1553 | [The operator states a leaving chain's balances, and users cannot leave by themselves](1553-operator-states-a-leaving-chains-balances.md) | open |
-| 1555 | [Ether that a successor counts as an advance exists twice](1555-an-advance-exists-twice.md) | fixed |
-| 1557 | [Splits and hidden receipts must be reported within minutes](1557-splits-and-hidden-receipts-lapse.md) | fixed |
+| 1555 | [Ether that a successor counts as an advance exists twice](1555-an-advance-exists-twice.md) | limit |
+| 1557 | [Splits and hidden receipts must be reported within minutes](1557-splits-and-hidden-receipts-lapse.md) | limit |
 | 1558 | [A binding is ignored until release 3 is in force](1558-a-binding-is-ignored-until-release-3-is.md) | fixed |
 | 1559 | [A promise that was pruned looked like none](1559-pruned-promise-reads-null.md) | fixed |
 | 1562 | [`keelhaul send` left its bundles unbound](1562-send-leaves-bundles-unbound.md) | fixed |
 | 1563 | [The sequencers take an EVM chain's credits on trust](1563-evm-credits-are-taken-on-trust.md) | open |
-| 1565 | [A promise is broken and paid, and its transaction lands afterwards](1565-broken-promise-may-still-land.md) | fixed |
+| 1565 | [A promise is broken and paid, and its transaction lands afterwards](1565-broken-promise-may-still-land.md) | partly fixed |
 | 1568 | [A receipt could not be fetched again while its signer was down](1568-receipt-needs-its-signer.md) | fixed |
 | 1569 | [A successor forgot pauses and `finish-upgrade`](1569-successor-forgets-pauses-and-the-release.md) | fixed |
 | 1570 | [`pending` ignored promises on an EVM chain, and cannot always be spent on a slow one](1570-pending-credit-on-a-slow-chain.md) | partly fixed |
@@ -784,7 +784,7 @@ The command removes the last three from a bug that is no longer open.
 | 1584 | [A look-up is `unavailable` in a stall or in overload](1584-look-up-needs-the-leaders-log.md) | partly fixed |
 | 1586 | [G11 excused a wrong `pending` while the leader did not hear the chain](1586-pending-needs-the-leader-to-hear-the-chain.md) | fixed |
 | 1588 | [Chains that lie can keep restarted sequencers down](1588-lying-chains-keep-sequencers-down.md) | partly fixed |
-| 1589 | [A waiting request can be admitted after its client has left](1589-a-waiting-request-can-be-admitted-after-its.md) | fixed |
+| 1589 | [A waiting request can be admitted after its client has left](1589-a-waiting-request-can-be-admitted-after-its.md) | limit |
 | 1590 | [Sixteen accounts could keep everybody's partial payouts out](1590-others-block-partial-payouts.md) | fixed |
 | 1591 | [Busy addresses keep newcomers out of a full gateway](1591-busy-addresses-keep-newcomers-out-of-a-full.md) | partly fixed |
 | 1593 | [After a long split of a chain's two nodes, the judge passed any missed leg](1593-after-a-long-split-of-a-chains-two.md) | fixed |
@@ -936,7 +936,7 @@ The command removes the last three from a bug that is no longer open.
 | 2002 | [A successor cut a removed chain's balances by an advance, and collected that too](2002-settled-advance-still-cuts-balances.md) | fixed |
 | 2003 | [A second successor took an inherited advance from the escrow](2003-second-successor-burns-escrow.md) | fixed |
 | 2004 | [A successor landed one deposit twice](2004-successor-lands-a-deposit-twice.md) | fixed |
-| 2005 | [A successor's own penalty went back to the escrow](2005-advance-takes-a-new-penalty.md) | fixed |
+| 2005 | [A successor's own penalty went back to the escrow](2005-advance-takes-a-new-penalty.md) | limit |
 | 2006 | [One penalty in a pruned block voided two claims](2006-one-lost-penalty-voids-two-claims.md) | fixed |
 | 2007 | [A stranger's penalty voided the claims of a removed chain's owners](2007-strangers-penalty-voids-claims.md) | fixed |
 | 2030 | [A repeat with its tag takes another process's untagged payout for its own](2030-tagged-repeat-takes-an-untagged-payout.md) | fixed |
@@ -970,7 +970,7 @@ The command removes the last three from a bug that is no longer open.
 | 2122 | [A subscription to receipts took its client's rate for events](2122-a-subscription-to-receipts-took-its-clients-rate.md) | fixed |
 | 2123 | [A payout was called not made if its tag had been through JSON](2123-a-payout-was-called-not-made-if-its.md) | fixed |
 | 2124 | [A wallet that pads its gas got one promise in each slot](2124-a-wallet-that-pads-its-gas-got-one.md) | fixed |
-| 2125 | [Without an oracle, a late request stops its sender for 10 s](2125-without-an-oracle-a-late-request-stops-its.md) | limit |
+| 2125 | [Without an oracle, a late request stops its sender for 10 s](2125-without-an-oracle-a-late-request-stops-its.md) | partly fixed |
 | 2126 | [An estimate that waits gets its wallet's next transaction refused](2126-an-estimate-that-waits-gets-its-wallets-next.md) | open |
 | 2127 | [Small points in which the manual was untrue or silent](2127-small-points-in-which-the-manual-was-untrue.md) | fixed |
 | 2140 | [A successor owed a penalty again that it had prepaid](2140-repeated-penalty-becomes-a-debt.md) | fixed |

@@ -29,7 +29,7 @@ import (
 )
 
 // recordedSuccessors holds successors that release 5 (commit 3f7daad9) has made and judged. Their inheritances have advances,
-// balances that a removed chain still owes, and presumed payments. No later release makes those, so the file is never rewritten.
+// balances that a removed chain still owes, and presumed payments. No later release makes those, so no entry is ever rewritten.
 const recordedSuccessors = "../testdata/successors-of-release-5.json.gz"
 
 type recordedSuccessor struct {

@@ -113,6 +113,9 @@ func (w *world) judgeSurety(final *outcome, left *big.Int) *big.Int {
 			heard, isOutage := w.outageAt(p, blocks)
 			if isOutage && heard >= w.money.pledgedBy { // Before that, nobody was listening for them.
 				w.judge.counts[sparedByAnOutage]++
+				if !w.mayHaveMetOutage(p) {
+					w.judge.violate(conservation, "the record shows an outage around promise %d, and no fault explains it", p.Sequence)
+				}
 				continue
 			}
 			most.Add(most, p.Penalty.ToBig())

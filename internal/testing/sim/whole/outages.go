@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -82,4 +83,14 @@ func (w *world) outageAt(p *judgedPromise, blocks []liveness) (heard uint64, isO
 		}
 	}
 	return 0, false
+}
+
+// mayHaveMetOutage reports whether a fault could keep the sequencers' word from the record while a promise was open. Without
+// this check, sequencers that wrongly seem away would spare every surety, and the judge would agree.
+func (w *world) mayHaveMetOutage(p *judgedPromise) bool {
+	grace := time.Duration(int64(w.Genesis.GraceBlocks)*w.Genesis.SettlementBlockMs) * time.Millisecond
+	isSequencerOrMember := func(n *node) bool { return n.Role == config.Sequencer || n.Role == config.Settlement }
+	return slices.ContainsFunc(w.during(p.request.sent-failoverGap, w.sealOf(p.Legs[0])+grace), func(i *incident) bool {
+		return i.harm == ordered || slices.ContainsFunc(i.nodes, isSequencerOrMember)
+	})
 }

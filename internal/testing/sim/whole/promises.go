@@ -94,6 +94,15 @@ func (p *promises) noteFailure(r *request, err error) {
 	}
 }
 
+// noteUnknownNonce checks that only a fault, or a leg that one has made miss, leaves a refusal without a nonce (G11).
+func (p *promises) noteUnknownNonce(r *request, err error) {
+	grace := time.Duration(int64(p.net.Genesis.GraceBlocks)*p.net.Genesis.SettlementBlockMs) * time.Millisecond
+	p.net.judge.counts["refusals without a nonce"]++
+	if len(p.net.during(r.sent-grace, p.net.now())) == 0 {
+		p.net.judge.violate(rightAccounts, "without any fault, a refusal names no nonce: %v", err)
+	}
+}
+
 // mayBeInALostLog reports whether no node can rule out that a log before an override or a recovery has admitted a request.
 func (p *promises) mayBeInALostLog(r *request) bool {
 	if r.datedBy == nil {

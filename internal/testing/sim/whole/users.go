@@ -254,6 +254,7 @@ func (u *users) obtain(sender *user, legs nodes, givesUp func() bool) (wait, err
 		case givesUp():
 			return waited, err
 		case refused.NonceUnknown:
+			u.noteUnknownNonce(r, err)
 			time.Sleep(retryPause)
 			continue
 		}
