@@ -35,8 +35,8 @@ with. The 17 pinned successors missed four branches that these reach, so four of
 | The cashbook's judge | It took a payout's recipient from the rules' own list. Rules that paid each order to its signer passed all 100 histories. | It reckons from the signed order, and all 100 fail. |
 | The same | It excused payments by the recovery's own word on which blocks were proven. A recovery that proved none after its checkpoint passed all 100. | That word is checked against the final blocks, and all 100 fail. |
 | The same | A wreck without records was skipped, and one such skip would have turned off the check that every kind of event occurs. | Nothing is skipped. |
-| The checker, and the simulation of whole nodes | A refusal could lack `expectedNonce` at any time. That had counted as the nonce 0. | It needs a fault, or a missed leg, around that time. |
-| The simulation's judge of sureties | It believed every outage that the record showed. | A fault of a sequencer or a member must explain it. |
+| The checker, and the simulation of whole nodes | A refusal could lack `expectedNonce` at any time. That had counted as the nonce 0. | It needs a fault, or a missed leg, around that time. Nodes that never name it fail two seeds of three. |
+| The simulation's judge of sureties | It believed every outage that the record showed. | A fault of a sequencer or a member must explain it. Members that report a stale height fail the pinned story, once that waits 3 s between its two faults. |
 | `TestASlotSaysWhenACutOffThatJumpedClosedItsBlock` | After the split, it passed its own margin. A leader whose slots ignored its commit margin passed all tests of the sequencer's root package. | `TestALeadersSlotCountsItsCommitMargin` fails then. |
 | `TestAPromiseWhoseLegLandsLateIsNotCalledBroken` | It asked only with the new option, so the plain answer lost its expected failure. | That has a test again. |
 
@@ -57,5 +57,3 @@ And the cashbook's judge lets the operator pay for a kept promise that no disk c
 | 1513, 2125 | partly fixed | Each gave a reason for a choice, and no proof that no fix exists. |
 | 486, 761, 1501, 1509, 1557, 1589 | limit | They were called fixed, and each has a remainder that no program of this release can mend. |
 | 1516 | open | It now names the cashbook's lists, which grow for good. |
-
-G49 now states the limit of bug 1333.

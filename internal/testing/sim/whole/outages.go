@@ -34,6 +34,7 @@ func (w *world) missLegsInBothWays() {
 		return
 	}
 	w.rest()
+	time.Sleep(failoverGap) // The outage then excuses nothing.
 	halt := w.inject(isolation, chain)
 	time.Sleep(untilDeadlines)
 	w.heal(halt)
