@@ -119,7 +119,7 @@ func playSeeds(t *testing.T, run func(seed uint64, logOutput io.Writer) Result) 
 	case count == 0 && testing.Short():
 		count = 20
 	case count == 0:
-		count = min(400, 35*uint64(runtime.GOMAXPROCS(0)))
+		count = 400
 	}
 	totals = map[string]int{}
 	failed := 0
