@@ -86,7 +86,7 @@ func (e *evidence) checkLateClaim(a *record.Action) (missed uint16, err error) {
 	}
 	switch {
 	case len(lacking) > 0:
-		return 0, &LackOfExcerpts{lacking, expired("no node has kept the blocks of its legs")}
+		return 0, &LackOfExcerpts{lacking, expired("no node has kept the blocks of its legs, or they became final before release 6")}
 	case missed == 0:
 		return 0, expired("every leg was kept, so nothing is owed")
 	}
