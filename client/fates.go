@@ -116,18 +116,23 @@ func (w *fateWatch) refreshNonce(ctx context.Context, c *Client, use nonceUse) e
 		return nil
 	}
 	var winner common.Hash
+	isPruned := false
 	for i := 0; i < len(w.txs) && winner == (common.Hash{}); i++ {
 		if w.uses[i] != use {
 			continue
 		}
-		if block, err := c.blockOf(ctx, use.chain, w.txs[i].Hash()); err != nil {
+		if block, err := c.blockOf(ctx, use.chain, w.txs[i].Hash()); errors.Is(err, ErrPruned) {
+			isPruned = true
+		} else if err != nil {
 			return err
 		} else if block > 0 {
 			winner = w.txs[i].Hash()
 		}
 	}
 	others := LegReplaced
-	if winner == (common.Hash{}) {
+	if winner == (common.Hash{}) && isPruned {
+		others = LegPruned
+	} else if winner == (common.Hash{}) {
 		if err := c.checkHistorySince(ctx, use.chain, w.freeAt[use]); errors.Is(err, errMayBePruned) {
 			others = LegPruned
 		} else if err != nil {

@@ -87,6 +87,9 @@ func (c *contest) inclusion(p jsonrpc.Params) (any, error) {
 	var hash common.Hash
 	err := p.Bind(&hash)
 	for nonce, user := range c.Nonces {
+		if user == "indexed" && hash == c.originals[nonce].Hash() { // Only the chain's index still has the original.
+			return nil, refusal.Pruned
+		}
 		isGivenLast := (user == "earlier" || user == "copy") && hash == c.originals[len(c.originals)-1].Hash()
 		if isGivenLast || user == "original" && hash == c.originals[nonce].Hash() || user == "new" && hash == c.admitted[uint64(nonce)] {
 			return object{"blockNumber": "0x1f5"}, err

@@ -247,7 +247,7 @@ has the latest figures.
 - [runs/check-of-stalls.md](runs/check-of-stalls.md): An independent check of that work found three rare ways in which
   promises still break.
 - [runs/check-of-the-answers.md](runs/check-of-the-answers.md): An independent check of named blocks, cancellations and late
-  claims found no double payment, and four bugs, of which one is open.
+  claims found no double payment, and five bugs, of which one is open.
 - [runs/check-of-wake-ups.md](runs/check-of-wake-ups.md): An independent check of the poller and the event loop found
   eight bugs, which were fixed.
 - [runs/check-of-overload-and-disk.md](runs/check-of-overload-and-disk.md): An independent check found three bugs in

@@ -1033,5 +1033,6 @@ The command removes the last three from a bug that is no longer open.
 | 2421 | [A second `cancel` says that the original has landed when the first cancellation has](2421-landed-cancellation-called-the-original.md) | fixed |
 | 2422 | [A slow clock of the leader refuses every request with a shorter `expiresIn`](2422-slow-leader-refuses-short-expiries.md) | open |
 | 2423 | [A late claim is told that its blocks are pruned, although every node has them](2423-late-claim-blames-pruning.md) | fixed |
+| 2424 | [`cancel` and `replace` say that an original may still land, when its block is pruned](2424-cancel-of-a-pruned-transaction-stays-open.md) | fixed |
 
 <!-- end of generated -->

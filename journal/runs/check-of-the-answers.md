@@ -1,8 +1,8 @@
 # An independent check of named blocks, cancellations, look-ups and late claims
 
 Real processes ran on three cores of a crowded machine. Users of the Go client, the SDK and plain JSON-RPC wrote down every
-answer, about 110,000 in all. A judge then compared each with the chains. The runs preceded the fixes of bugs 2420 and 2421,
-except the second upgrade.
+answer, about 110,000 in all. A judge then compared each with the chains. Only the second upgrade and the last run had the fixes
+of bugs 2420 and 2421, and no run under load had that of 2424.
 
 ## What the manual promises
 
@@ -11,7 +11,7 @@ except the second upgrade.
 | `expired`, `limitsPassed` and the clients' other final refusals rule out every copy. | No such transaction is on a chain, and no expired one had a receipt. | held |
 | A request lands only within its blocks. | The block of each transaction that landed. | held |
 | An unknown outcome ends. | Eight calls settle it. | held, except that a successor needs a new client |
-| At most one of an original and its replacement lands, and the result says which. | Each fate of 3,916 calls of `cancel` and `replace`, of which the replacement won 1,184. | held, but for bug 2421 |
+| At most one of an original and its replacement lands, and the result says which. | Each fate of 3,916 calls of `cancel` and `replace`, of which the replacement won 1,184. | held, but for bugs 2421 and 2424 |
 | A cancellation breaks no promise. | No original that had a receipt was replaced with success. | held |
 | No look-up calls a leg dead that lands, or a promise unknown. | 62,000 look-ups of stages and fates, of which 34 found a broken promise. | held |
 | `expectedNonce` is right, or absent. | Each `nonce_too_low` of plain JSON-RPC. | held |
@@ -30,6 +30,9 @@ except the second upgrade.
 | One chain away for 42 s, and another wiped and cut off, which broke 55 promises. | 21,886 |
 | All nodes killed, and a successor. | 2,749 |
 
+A last run, of 36,148 further answers, had chains that pruned their blocks within seconds. The judge cannot read those, so only its
+errors were read. They showed bug 2424. There, 439 look-ups of a stage also ended in `unavailable` after a `pruned`, which was not traced.
+
 Release 5's SDK got 1,591 more answers, in the second upgrade and while promises broke. Eight Go clients were idle for 15 to 90 s
 during that upgrade, and each then got a receipt at once.
 
@@ -43,6 +46,7 @@ the upgraded network gained nothing in its successor either.
 - [2421](../bugs/2421-landed-cancellation-called-the-original.md), fixed: a cancelled payment was reported as made.
 - [2422](../bugs/2422-slow-leader-refuses-short-expiries.md), open: a slow leader refuses short relative expiries.
 - [2423](../bugs/2423-late-claim-blames-pruning.md), fixed: a refusal of a late claim named the wrong cause.
+- [2424](../bugs/2424-cancel-of-a-pruned-transaction-stays-open.md), fixed: a pruned payment was said to be still open.
 
 These are as the manual says, and may still surprise:
 
@@ -53,7 +57,7 @@ These are as the manual says, and may still surprise:
 
 ## Not covered
 
-Splits, pauses having one writer, `finalBlock`, `lost`, pruned nodes and archives, EVM chains, WebSockets, wallets' calls, a
+Splits, pauses having one writer, `finalBlock`, `lost`, late claims from pruned nodes and archives, EVM chains, WebSockets, wallets' calls, a
 client's own wrong clock, a long pipeline of one key, and full load. The judge did not compare a receipt's time with its expiry.
 
 ## The walk through the architecture page

@@ -2,7 +2,7 @@
 import { type Address, type Hash, type Hex, keccak256, parseTransaction, recoverTransactionAddress } from 'viem'
 import type { TransactionSerialized } from 'viem'
 import type { EndpointPool } from './endpoint-pool.js'
-import { KeelhaulError } from './errors.js'
+import { isReason, KeelhaulError } from './errors.js'
 import { chainById, type Network } from './network.js'
 import { parseQuantity } from './receipt.js'
 
@@ -77,9 +77,17 @@ export class FateWatch {
     if (!(await isSpent(this.pool, use))) return void this.freeAtMs.set(use.id, askedMs)
     const rivals = this.all.filter((watched) => watched.use.id === use.id)
     let winner: Hash | undefined
-    for (const hash of rivals.map(({ tx }) => keccak256(tx)))
-      if (!winner && (await blockOf(this.pool, use.chain, hash)) !== null) winner = hash
-    const isKnown = winner !== undefined || (await hasHistorySince(this.pool, use.chain, this.freeAtMs.get(use.id) ?? 0))
+    let isPruned = false
+    for (const hash of rivals.map(({ tx }) => keccak256(tx))) {
+      try {
+        if (!winner && (await blockOf(this.pool, use.chain, hash)) !== null) winner = hash
+      } catch (error) {
+        if (!isReason(error, 'pruned')) throw error
+        isPruned = true
+      }
+    }
+    const freeAtMs = this.freeAtMs.get(use.id) ?? 0
+    const isKnown = winner !== undefined || (!isPruned && (await hasHistorySince(this.pool, use.chain, freeAtMs)))
     for (const rival of rivals) rival.fate = keccak256(rival.tx) === winner ? 'landed' : isKnown ? 'replaced' : 'pruned'
   }
 }

@@ -52,7 +52,10 @@ function play(c: Case, originals: Hex[]) {
     },
     keelhaul_getVerdict: () => ({ status: c.breaks ? 'broken' : 'honored', paid: 0n, missedLegs: [], settlementBlock: 90n }),
     eth_getTransactionCount: () => BigInt([...c.nonces, 'free'].findIndex(isFree)),
-    eth_getTransactionReceipt: (hash: Hash) => (c.nonces.map(landed).includes(hash) ? { blockNumber: 41n } : null),
+    eth_getTransactionReceipt: (hash: Hash) => {
+      if (c.nonces[0] === 'indexed' && hash === last) return 'pruned' // Only the chain's index still has the original.
+      return c.nonces.map(landed).includes(hash) ? { blockNumber: 41n } : null
+    },
     eth_getBlockByNumber: () => ({ number: c.nonces.includes('pruned') ? 100n : 1n, timestamp: 0xffffffffn }),
   }
 }
