@@ -234,7 +234,7 @@ incarnation. So the incarnation must be drawn before `New`. The hard state stays
 - Witnesses keep reporting while a leader serves. If a believed report `Contradicts` its log, each replica stops, and names `admin override` or `recover`.
 - A receipt waits for no anchor, since a commit is in most anchors.
 
-**Still to decide:** a new network. Empty voters without anchors are blank, and so wait for every witness. To let most voices do if *all*
+**A new network** must start with a chain missing, so most voices will do there. Empty voters without anchors are blank, and would wait for every witness. To let most voices do if *all*
 voters are empty is case 1, in which all go back to the beginning. The model plays that, but it reverses bug 1853.
 
 ### The upgrade from 3f7daad9
