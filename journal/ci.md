@@ -61,6 +61,13 @@ The gateway's four longest waits are skipped in `make check`, which took 146 s w
 - **Times from the events of `go test -json`.** The end of a parallel test is printed only when another line follows, which can
   be minutes later. The report uses Go's own count.
 
+## What the runs found
+
+- The simulation of the cores failed on 6 cores, at 3f7daad9 too: its 210 seeds missed a refusal that it demands. It now plays 400
+  on every machine. Only one request in those gets `sender_recovering`, so a change of the stories can fail it again.
+- [Bug 2300](bugs/2300-a-flood-of-reads-shuts-out-a-bystander.md), and that
+  [an allowance of 300 ms](limits-by-any-clock.md) was too short.
+
 ## What we left
 
 - No test moved to `testing/synctest`. The longest waits are in the gateway's and the clients' tests, which use real sockets. They
