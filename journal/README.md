@@ -298,6 +298,8 @@ has the latest figures.
   one contract could cut every balance.
 - [runs/check-of-the-cashbook.md](runs/check-of-the-cashbook.md): An independent check of the cashbook on real processes found
   five bugs, and no user who lost a wei in 40 random recoveries.
+- [runs/check-of-late-claims.md](runs/check-of-late-claims.md): An independent check of late claims, sureties and the vault found
+  five bugs, and no wrong payment on real processes.
 - [runs/check-of-changes.md](runs/check-of-changes.md): An independent check of faults during an upgrade, changes of
   membership and payouts, with how its record judges each guarantee.
 - [runs/check-of-sharing-and-crowds.md](runs/check-of-sharing-and-crowds.md): An independent check of shared work, upgrades,

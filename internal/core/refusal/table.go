@@ -150,7 +150,7 @@ var reasons = [Count]struct {
 	},
 	Lost: {
 		"lost", Forgotten,
-		"every copy of that history is damaged; ask the operator for a backup",
+		"this node and every member lack that history; ask an oracle or an archive, or the operator for a backup",
 		"The call reads a block that the node has not pruned, and that neither it nor any member has intact. That changes only if a disk is put back.",
 	},
 	Underpriced: {

@@ -2,17 +2,20 @@ package rules_test
 
 import (
 	"crypto/ecdsa"
+	"fmt"
 	"math/big"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -143,4 +146,76 @@ func TestASuccessorDeductsASplitAcrossAnOverride(t *testing.T) {
 	next := s.Successor(t, 1000, rules.ChainRemains{Shared: 1, Head: 1})
 	next.EndBlock(s.ClaimOf(s.promise))
 	wantPaid(t, next, splitPenalty+2)
+}
+
+// TestASplitAcrossAnOverrideIsNotPaidAgainLate has the leg passed by the second leaf after the override. A report in time goes
+// by the whole block, which follows the skip, and a late one by that leaf, which does not.
+// Guarantees: G48.
+func TestASplitAcrossAnOverrideIsNotPaidAgainLate(t *testing.T) {
+	g := splitGame(t, genesis.Release6)
+	g.EndBlock()
+	g.Body.First += 1000
+	g.AddStatement(g.Promise(0, 9, g.Leg(ferrow, 1, 0, 1)))
+	g.Seal(ferrow)
+	for position := range promise.Position(15) {
+		g.AddStatement(g.Promise(0, 9, g.Leg(rulestest.Quay, 1, position, 1)))
+	}
+	s := lostSwap{swap: newSwap(g, 0)}
+	seal(ferrow, s.swap)
+	s.passPosition()
+	report := s.reportWith(rulestest.StandbyKey, 0)
+	s.wantPaidOnce(report, rulestest.Alice)
+	s.EndBlocksUntil(100)
+	s.EndBlock(s.WithExcerpts(report))
+	wantPaid(t, g, splitPenalty)
+}
+
+func TestASplitIsNotPaidAfterAClaimThatRelease5HasForgotten(t *testing.T) {
+	config := rulestest.SmallGenesis()
+	config.Release, config.MaxPenalty, config.SettlementBlockMs = genesis.Release5, uint256.NewInt(splitPenalty), 60*60*1000
+	g := rulestest.NewGame(t, config, t.TempDir())
+	g.EndBlock()
+	s := lostSwap{swap: newSwap(g, 0)}
+	claim := s.ClaimOf(s.honestPromise())
+	s.Body.First += 1000
+	s.EndBlock(claim)
+	s.EndBlocksUntil(8 * 24)
+	s.Body.MayStart = genesis.Release6
+	s.EndBlock(s.OperatorTxOf(record.StartRelease, uint64(genesis.Release6), common.Address{}))
+	seal(ferrow, s.swap)
+	s.passPosition()
+	wantPaid(t, g, splitPenalty)
+	s.EndBlock(s.reportWith(rulestest.StandbyKey, 0))
+	knownbug.Expect(t, 2461, func() error {
+		if s.Paid.Uint64() != splitPenalty {
+			return fmt.Errorf("%s wei are paid for a penalty of %d", &s.Paid, splitPenalty)
+		}
+		return nil
+	})
+}
+
+func TestASuretyRepaysTheSplitsThatItsChainStagesAfterAnOverride(t *testing.T) {
+	g := splitGame(t, genesis.Release6)
+	g.EndBlock(g.DepositOf(record.DepositSurety, 1000, nil, &record.ChainTerms{Name: "ferrow"}))
+	g.Body.First += 1000
+	g.EndBlocksUntil(20) // The override is long over when the chain fills the positions.
+	var swaps []*swap
+	for position := range promise.Position(50) {
+		swaps = append(swaps, newSwap(g, position))
+	}
+	seal(ferrow, swaps...)
+	var reports []*record.Action
+	for nonce, s := range swaps {
+		reports = append(reports, lostSwap{swap: s}.reportWith(rulestest.StandbyKey, uint64(nonce)))
+	}
+	swaps[0].passPosition()
+	for _, report := range reports {
+		g.EndBlock(g.WithExcerpts(report))
+	}
+	knownbug.Expect(t, 2462, func() error {
+		if repaid := 1000 - g.Transit.Chains[ferrow].Surety.Amount.Uint64(); repaid != g.Paid.Uint64() {
+			return fmt.Errorf("%d times the largest penalty is paid, and the surety has repaid %d wei", g.Paid.Uint64()/splitPenalty, repaid)
+		}
+		return nil
+	})
 }

@@ -155,6 +155,10 @@ func (e *evidence) checkSplit(a *record.Action) (due paidSplit, done bool, err e
 	if e.isPaid(due.ID) || slices.ContainsFunc(e.Splits.Paid, func(p paidSplit) bool { return p.ID == due.ID }) {
 		return due, true, nil
 	}
+	// A block can follow a skip where its leaf does not, so a late report need not get to checkLostSplit.
+	if e.isPaid(legID(&leg.Leg)) && e.isPaid(bundleID(leg.bundle)) {
+		return due, true, nil
+	}
 	finalAt, isLate, err := e.checkIncluded(a, &leg.Leg)
 	if err != nil {
 		return due, false, err
