@@ -54,5 +54,6 @@ surety, and collected 20 ether in each look-back for ever. So the late ones also
 **Across an override** the earlier attempt paid users who withheld a kept promise's receipt. Showing that the other leg's hash is in no
 block does not help, even with a proof of absence: its sender can sign it twice. But a spent nonce can be shown, and it proves that the
 lost promise was broken. The payment and the receipt's claim enter the leg in the paid list, so together they come to the larger of
-the two. One hole is known: a claim that was paid and forgotten before release 6, for a leg whose chain was halted for over 7 days,
-and until after the upgrade ([bug 2461](bugs/2461-split-paid-after-a-forgotten-claim.md)).
+the two. An independent check found two holes, and both reports are now refused. One was a claim that was paid and forgotten
+before release 6 ([bug 2461](bugs/2461-split-paid-after-a-forgotten-claim.md)). The other was a team that stages such splits at the
+operator's cost ([bug 2462](bugs/2462-staged-splits-after-an-override.md)).

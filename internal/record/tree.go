@@ -17,6 +17,9 @@ type Tree struct {
 	// Former has the peaks that later blocks have merged, oldest first. They count for a while, so that an excerpt
 	// is still valid when it reaches a block.
 	Former []FormerPeak
+	// Unlisted has, by chain, the last block for which an override from before First may have lost a promise, or 0. Such a
+	// promise may have been paid before the paid list began.
+	Unlisted []promise.BlockNumber
 }
 
 // A FormerPeak was a peak until block MergedAt.

@@ -1036,8 +1036,8 @@ The command removes the last three from a bug that is no longer open.
 | 2423 | [A late claim is told that its blocks are pruned, although every node has them](2423-late-claim-blames-pruning.md) | fixed |
 | 2424 | [`cancel` and `replace` say that an original may still land, when its block is pruned](2424-cancel-of-a-pruned-transaction-stays-open.md) | fixed |
 | 2460 | [A split across an override is paid again when it is reported late](2460-lost-split-paid-again-late.md) | fixed |
-| 2461 | [A split is paid although release 5 has paid its promise](2461-split-paid-after-a-forgotten-claim.md) | open |
-| 2462 | [After an override, a team can stage splits that its surety does not repay](2462-staged-splits-after-an-override.md) | open |
+| 2461 | [A split is paid although release 5 has paid its promise](2461-split-paid-after-a-forgotten-claim.md) | fixed |
+| 2462 | [After an override, a team can stage splits that its surety does not repay](2462-staged-splits-after-an-override.md) | fixed |
 | 2463 | [`lost` says that every copy is damaged, while an oracle serves the block](2463-lost-although-an-oracle-has-it.md) | fixed |
 | 2464 | [A gap in an archive ends late claims for earlier blocks that it has](2464-a-gap-ends-earlier-late-claims.md) | open |
 

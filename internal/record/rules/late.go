@@ -30,7 +30,7 @@ func (a *blockApplier) reachesBefore(hasSkipped bool) (reaches []record.Reach) {
 		return nil
 	}
 	if a.Tree == nil {
-		a.Tree = &record.Tree{First: a.Height}
+		a.Tree = &record.Tree{First: a.Height, Unlisted: a.lastBlocksOfLostPromises()}
 		a.markEarlierClaims()
 	}
 	hasSkipped = hasSkipped || (a.Splits == nil && a.genesis.Succession != nil)

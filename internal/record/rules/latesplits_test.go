@@ -2,7 +2,6 @@ package rules_test
 
 import (
 	"crypto/ecdsa"
-	"fmt"
 	"math/big"
 	"testing"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -77,7 +75,7 @@ type lostSwap struct {
 
 func newLostSwap(t *testing.T, sealQuay func(*swap)) lostSwap {
 	g := splitGame(t, genesis.Release6)
-	g.EndBlock(g.DepositOf(record.DepositSurety, 100, nil, &record.ChainTerms{Name: "ferrow"}))
+	g.EndBlock()
 	s := newSwap(g, 0)
 	lost := lostSwap{s, s.Promise(splitPenalty+2, 6, s.legs[0], s.legs[1])}
 	seal(ferrow, s)
@@ -117,12 +115,21 @@ func TestASplitBeforeAnOverrideIsPaid(t *testing.T) {
 					s.EndBlock(s.WithExcerpts(report), s.ClaimOf(s.promise))
 				}
 				wantPaid(t, s.Game, splitPenalty+2)
-				if left := s.Transit.Chains[ferrow].Surety.Amount.Uint64(); left != 100 {
-					t.Errorf("the surety has %d of 100 wei", left)
-				}
 				wantReplayWithoutOldBlocks(t, s.Game)
 			})
 		}
+	}
+}
+
+func TestOnAChainWithASuretyOnlyItsReceiptPaysALostBundle(t *testing.T) {
+	s := newLostSwap(t, func(s *swap) { s.Seal(rulestest.Quay) })
+	s.EndBlock(s.DepositOf(record.DepositSurety, 100, nil, &record.ChainTerms{Name: "ferrow"}))
+	s.wantRefused(s.WithExcerpts(s.reportWith(rulestest.StandbyKey, 0)))
+	s.EndBlock(s.ClaimOf(s.promise))
+	s.EndBlocksUntil(s.Height + 20)
+	wantPaid(t, s.Game, splitPenalty+2)
+	if left := s.Transit.Chains[ferrow].Surety.Amount.Uint64(); left != 100 {
+		t.Errorf("the surety has %d of 100 wei", left)
 	}
 }
 
@@ -186,15 +193,10 @@ func TestASplitIsNotPaidAfterAClaimThatRelease5HasForgotten(t *testing.T) {
 	s.passPosition()
 	wantPaid(t, g, splitPenalty)
 	s.EndBlock(s.reportWith(rulestest.StandbyKey, 0))
-	knownbug.Expect(t, 2461, func() error {
-		if s.Paid.Uint64() != splitPenalty {
-			return fmt.Errorf("%s wei are paid for a penalty of %d", &s.Paid, splitPenalty)
-		}
-		return nil
-	})
+	wantPaid(t, g, splitPenalty)
 }
 
-func TestASuretyRepaysTheSplitsThatItsChainStagesAfterAnOverride(t *testing.T) {
+func TestATeamGainsNothingFromSplitsThatItStagesAfterAnOverride(t *testing.T) {
 	g := splitGame(t, genesis.Release6)
 	g.EndBlock(g.DepositOf(record.DepositSurety, 1000, nil, &record.ChainTerms{Name: "ferrow"}))
 	g.Body.First += 1000
@@ -212,10 +214,7 @@ func TestASuretyRepaysTheSplitsThatItsChainStagesAfterAnOverride(t *testing.T) {
 	for _, report := range reports {
 		g.EndBlock(g.WithExcerpts(report))
 	}
-	knownbug.Expect(t, 2462, func() error {
-		if repaid := 1000 - g.Transit.Chains[ferrow].Surety.Amount.Uint64(); repaid != g.Paid.Uint64() {
-			return fmt.Errorf("%d times the largest penalty is paid, and the surety has repaid %d wei", g.Paid.Uint64()/splitPenalty, repaid)
-		}
-		return nil
-	})
+	if repaid := 1000 - g.Transit.Chains[ferrow].Surety.Amount.Uint64(); repaid != g.Paid.Uint64() {
+		t.Errorf("%d times the largest penalty is paid, and the surety has repaid %d wei", g.Paid.Uint64()/splitPenalty, repaid)
+	}
 }

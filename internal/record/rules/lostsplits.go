@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/promise"
@@ -29,6 +30,12 @@ func bundleID(bundle *promise.Bundle) common.Hash { return splitID(bundle, commo
 func (e *evidence) checkLostSplit(a *record.Action, leg *boundLeg, finalAt uint64, due *paidSplit) (done bool, err error) {
 	const mayBeLost = "the transaction's promise may have been lost in an override; claim its receipt"
 	if e.Tree == nil || finalAt < e.Tree.First || e.carriedUntil(leg.chain, leg.BlockNumber) > 0 {
+		return false, refusal.NoSplit.Because(mayBeLost)
+	}
+	mayBePaidUnlisted := leg.chain < len(e.Tree.Unlisted) && leg.BlockNumber <= e.Tree.Unlisted[leg.chain]
+	// The record cannot tell a lost leg from one that its chain has staged, so neither the surety nor the operator may pay.
+	mayBeStaged := e.Transit.Chains[leg.chain].Surety != nil
+	if mayBePaidUnlisted || mayBeStaged {
 		return false, refusal.NoSplit.Because(mayBeLost)
 	}
 	due.ID, due.Payee, due.bundle = legID(&leg.Leg), leg.bundle.Beneficiary, bundleID(leg.bundle)
@@ -85,4 +92,15 @@ func (s *State) markEarlierClaims() {
 			s.deductSplits(&t.Promise, t.Verdict.Missed)
 		}
 	}
+}
+
+// lastBlocksOfLostPromises returns record.Tree.Unlisted, for a tree that begins now.
+func (s *State) lastBlocksOfLostPromises() []promise.BlockNumber {
+	last := make([]promise.BlockNumber, len(s.Chains))
+	for chain := range last {
+		if s.followsSkip(chain) {
+			last[chain] = protocol.LastPromisable(s.genesis, chain, s.Chains[chain].Final.Header.Number)
+		}
+	}
+	return last
 }
