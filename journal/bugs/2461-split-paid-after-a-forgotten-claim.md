@@ -8,5 +8,5 @@
   under release 6 for one whose promises the list covers.
 - **Test:** `TestASplitIsNotPaidAfterAClaimThatRelease5HasForgotten`.
 - **Fix:** When release 6 starts, the state notes the last block that each chain could have been promised, if no statement has named
-  it since an override. A split in those blocks is paid only by its receipt.
+  it since an override, or the first is within the look-back. A split in those blocks is paid only by its receipt.
 - **Cost:** A number for each chain in the checkpoint. Such a split stays as it was under release 5.

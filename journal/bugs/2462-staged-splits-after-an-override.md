@@ -10,4 +10,5 @@
 - **Fix:** On a chain with a surety, a split across an override is paid only by its receipt, as under release 5. A lost leg and a
   staged one leave the same record. So if the operator pays, a team gains, and if the surety does, an honest team pays for the
   operator's loss. To leave out only the blocks that opened after the override would narrow the first, and not end it.
-- **Cost:** There, a user who never got the receipt is not paid for such a split.
+- **Cost:** There, a user who never got the receipt is not paid for such a split. The surety counts as of the report, so
+  a dishonest operator can escape this one payment by pledging a surety first. Release 5 never made that payment.

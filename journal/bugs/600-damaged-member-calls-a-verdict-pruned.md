@@ -13,7 +13,8 @@
   at the start too. It calls a block `pruned` only if it has pruned that itself, or if a keeper says so: an empty disk asks them.
 - **Fix of the rest:** A node also asks every member by number, and says `lost` for the blocks that all deny. It asks again
   every 10 s, or for the record every minute, so a disk that comes back ends that. A silent member leaves the answer
-  `unavailable`. A chain goes on repairing from a block that most members name alike.
+  `unavailable`. So does a block that a member has, and whose hash was lost with the next. We first took such a block if
+  most members named it alike. But damage could have left them all with a block that was sealed anew, so that went again.
 - **Cost:** One request to each member for each such block. After a restart the node no longer knows those hashes, so
   only the other nodes serve those blocks. A chain writes one small file whenever it prunes. If no keeper answers a chain with an empty disk, pruned blocks are
   `unavailable` there until it prunes one itself.

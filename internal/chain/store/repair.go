@@ -4,12 +4,17 @@ import (
 	"context"
 
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // repairHistory fetches the retained blocks that are damaged or missing, while the chain runs.
 func (d *Store) repairHistory(ctx context.Context, repairer *copies.Repairer) error {
 	losses, final := d.Blocks.Losses(), *d.final.Load()
-	err := repairer.Repair(ctx, 0, final)
+	var first promise.BlockNumber
+	if d.History.IsRepaired() { // Then only lost blocks are worth asking for again, and not pruned ones.
+		first = d.History.Kept.Block()
+	}
+	err := repairer.Repair(ctx, first, final)
 	d.History.NoteLost(repairer.Lost())
 	if err == nil {
 		err = d.fillIndex(ctx, repairer.Peers())

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +11,7 @@ import (
 
 	. "github.com/keelhaul/keelhaul/internal/chain/chaintest"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -21,7 +24,7 @@ func TestABlockIsCalledLostOnlyWhileEveryMemberDeniesIt(t *testing.T) {
 	}{
 		"no member has the others": {want: [3]error{lost, lost, lost}},
 		"one has them":             {holders: Members[:1], want: [3]error{unknown, unknown, lost}},
-		"most have them":           {holders: Members[:2], want: [3]error{nil, nil, lost}},
+		"most have them":           {holders: Members[:2], want: [3]error{unknown, unknown, lost}},
 		"one is down":              {silent: Members[:1], want: [3]error{unknown, unknown, unknown}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -60,4 +63,24 @@ func TestABlockIsCalledLostOnlyWhileEveryMemberDeniesIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAChainStopsAskingForBlocksThatEveryMemberHasPruned(t *testing.T) {
+	withCopies(t, func(t *testing.T, r *copiesRig) {
+		r.grow(80)
+		r.checkpoint()
+		r.loseChain()
+		asked := 0
+		count := func(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error {
+			asked++
+			return r.fetch(ctx, from, name, argument, read)
+		}
+		repairer := copies.NewRepairer(r.disk.Blocks, r.State.Rules(), count, Members)
+		for range 3 {
+			asked = 0
+			time.Sleep(time.Minute)
+			Want(t, "error", r.disk.repairHistory(t.Context(), repairer), nil)
+		}
+		Want(t, "the questions of the third repair", asked, 0)
+	})
 }

@@ -177,25 +177,6 @@ func TestASplitAcrossAnOverrideIsNotPaidAgainLate(t *testing.T) {
 	wantPaid(t, g, splitPenalty)
 }
 
-func TestASplitIsNotPaidAfterAClaimThatRelease5HasForgotten(t *testing.T) {
-	config := rulestest.SmallGenesis()
-	config.Release, config.MaxPenalty, config.SettlementBlockMs = genesis.Release5, uint256.NewInt(splitPenalty), 60*60*1000
-	g := rulestest.NewGame(t, config, t.TempDir())
-	g.EndBlock()
-	s := lostSwap{swap: newSwap(g, 0)}
-	claim := s.ClaimOf(s.honestPromise())
-	s.Body.First += 1000
-	s.EndBlock(claim)
-	s.EndBlocksUntil(8 * 24)
-	s.Body.MayStart = genesis.Release6
-	s.EndBlock(s.OperatorTxOf(record.StartRelease, uint64(genesis.Release6), common.Address{}))
-	seal(ferrow, s.swap)
-	s.passPosition()
-	wantPaid(t, g, splitPenalty)
-	s.EndBlock(s.reportWith(rulestest.StandbyKey, 0))
-	wantPaid(t, g, splitPenalty)
-}
-
 func TestATeamGainsNothingFromSplitsThatItStagesAfterAnOverride(t *testing.T) {
 	g := splitGame(t, genesis.Release6)
 	g.EndBlock(g.DepositOf(record.DepositSurety, 1000, nil, &record.ChainTerms{Name: "ferrow"}))
@@ -217,4 +198,36 @@ func TestATeamGainsNothingFromSplitsThatItStagesAfterAnOverride(t *testing.T) {
 	if repaid := 1000 - g.Transit.Chains[ferrow].Surety.Amount.Uint64(); repaid != g.Paid.Uint64() {
 		t.Errorf("%d times the largest penalty is paid, and the surety has repaid %d wei", g.Paid.Uint64()/splitPenalty, repaid)
 	}
+}
+
+func TestASplitIsNotPaidAfterAClaimThatRelease5HasForgotten(t *testing.T) {
+	t.Run("the chain's next statement follows the upgrade", func(t *testing.T) { playForgottenClaim(t, false) })
+	t.Run("it comes before", func(t *testing.T) { playForgottenClaim(t, true) })
+}
+
+func playForgottenClaim(t *testing.T, isStatedBefore bool) {
+	config := rulestest.SmallGenesis()
+	config.Release, config.MaxPenalty, config.SettlementBlockMs = genesis.Release5, uint256.NewInt(splitPenalty), 60*60*1000
+	g := rulestest.NewGame(t, config, t.TempDir())
+	g.EndBlock()
+	s := lostSwap{swap: newSwap(g, 0)}
+	claim := s.ClaimOf(s.honestPromise())
+	s.Body.First += 1000
+	s.EndBlock(claim)
+	s.EndBlocksUntil(8 * 24)
+	if isStatedBefore {
+		g.AddStatement(g.Promise(0, g.Height+5, g.Leg(ferrow, 1, 1, 1)))
+		g.EndBlock()
+	}
+	s.Body.MayStart = genesis.Release6
+	s.EndBlock(s.OperatorTxOf(record.StartRelease, uint64(genesis.Release6), common.Address{}))
+	seal(ferrow, s.swap)
+	if isStatedBefore {
+		s.EndBlock()
+	} else {
+		s.passPosition()
+	}
+	wantPaid(t, g, splitPenalty)
+	s.EndBlock(s.reportWith(rulestest.StandbyKey, 0))
+	wantPaid(t, g, splitPenalty)
 }

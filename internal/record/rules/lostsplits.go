@@ -98,9 +98,16 @@ func (s *State) markEarlierClaims() {
 func (s *State) lastBlocksOfLostPromises() []promise.BlockNumber {
 	last := make([]promise.BlockNumber, len(s.Chains))
 	for chain := range last {
-		if s.followsSkip(chain) {
+		if s.followsSkip(chain) || s.hasSpanAfterSkip(chain) {
 			last[chain] = protocol.LastPromisable(s.genesis, chain, s.Chains[chain].Final.Header.Number)
 		}
 	}
 	return last
+}
+
+// hasSpanAfterSkip reports whether a chain's first statement since a skip is within the look-back. No report can use an older
+// one from before the tree.
+func (s *State) hasSpanAfterSkip(chain int) bool {
+	followsSkip := func(span statedSpan) bool { return span.FollowsSkip }
+	return s.Splits != nil && chain < len(s.Splits.Chains) && slices.ContainsFunc(s.Splits.Chains[chain].Spans, followsSkip)
 }

@@ -111,7 +111,8 @@ func (r *Repairer) Repair(ctx context.Context, first promise.BlockNumber, last b
 			return errors.Join(hole.Failures...)
 		}
 		r.retryAt = time.Now().Add(holeRetryInterval)
-		if next = r.beyond(ctx, hole); next.Number == 0 {
+		next = lastBefore(r.store, hole.Number)
+		if r.noteLost(ctx, next.Number, hole); next.Number == 0 {
 			break
 		}
 	}

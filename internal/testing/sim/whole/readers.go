@@ -82,6 +82,9 @@ func (r *readers) lookUp(n *node, url string, result any, method string, params 
 	isPruned := r.prunes && refusalIn(err).Reason == "pruned"
 	// Damage is found only when it is read, and the read then gets an error (G24). readEverything judges what stays lost.
 	mayMeetDamage := (refusalIn(err).Reason == "unavailable" && r.hasDamagedDisks) || isBeyondRepair(err)
+	if refusalIn(err).Reason == "lost" {
+		mayMeetDamage = r.hasDamagedDisks || len(r.everyNode().where((*node).hasLostData)) > 0
+	}
 	if err != nil && isOwed && !isPruned && !mayMeetDamage && !r.wasCutWhileIdle(err) {
 		r.failures = append(r.failures, attempt{period: period{asked, r.now()}, server: n, err: fmt.Errorf("%s%v: %w", method, params, err)})
 	}
