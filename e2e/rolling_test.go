@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"cmp"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -9,8 +11,12 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/bench/report"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+	"github.com/keelhaul/keelhaul/internal/testing/history"
+	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
 
 // TestTheReleaseBeforeIsUpgradedWithNoStop upgrades every node of that release in turn, under its own load and audit.
@@ -49,7 +55,7 @@ func TestTheReleaseBeforeIsUpgradedWithNoStop(t *testing.T) {
 		check(t, expect(err != nil, "%s went back after the upgrade:\n%s", name, output))
 		old.start(harness.Binary, name)
 	}
-	refusedNothing(t, s.auditUnharmed())
+	refusedNothing(t, old.withoutClosedBlocks(s.auditUnharmed()))
 	old.stop("quay")
 	old.launch(old.binary, "quay")
 	harness.Eventually(t, "status names a chain that has gone back", func() error {
@@ -68,9 +74,58 @@ func (n *oldNetwork) node(name string) *devnet.Node {
 // restartWith restarts one node after another with a binary, as an operator would.
 func (n *oldNetwork) restartWith(binary string, names ...string) {
 	for _, name := range names {
+		began := time.Now()
 		n.stop(name)
 		n.start(binary, name)
+		n.restarts = append(n.restarts, restart{name, began, time.Now()})
 	}
+}
+
+// A restart lasts from a node's signal until the network has no problem.
+type restart struct {
+	node         string
+	began, ended time.Time
+}
+
+// withoutClosedBlocks takes out of a report the one refusal that G30 allows: that of a request for the next block only, which
+// has waited for the restart of one of its own chains. Its sender's later nonces, if already sent, must be refused with it.
+func (n *oldNetwork) withoutClosedBlocks(r report.Report) report.Report {
+	dirs, _ := filepath.Glob(filepath.Join(n.output, "history", "*"))
+	saved, err := history.Open(dirs...)
+	check(n.t, err)
+	isNextBlockOnly := map[history.Time]bool{}
+	for a := range saved.Workload.Arrivals(saved.Genesis) {
+		isNextBlockOnly[history.TimeOf(a.At)] = a.NextBlockOnly
+	}
+	var allowed []*history.Request
+	bySchedule := func(a, b *history.Request) int { return cmp.Compare(a.Scheduled, b.Scheduled) }
+	for _, request := range slices.SortedFunc(saved.Requests, bySchedule) {
+		if request.Kind != workload.Valid || request.Outcome != history.Refused {
+			continue
+		}
+		hasWaitedFor := func(s restart) bool {
+			isOwn := func(leg history.Leg) bool { return saved.Genesis.Chains[leg.Chain].Name == s.node }
+			overlaps := saved.At(s.began.UnixMilli()) <= request.Done() && request.Scheduled <= saved.At(s.ended.UnixMilli())
+			return overlaps && slices.ContainsFunc(request.Legs, isOwn)
+		}
+		hasMissedItsBlock := request.Refusal == refusal.Unavailable && isNextBlockOnly[request.Scheduled] &&
+			slices.ContainsFunc(n.restarts, hasWaitedFor)
+		follows := func(earlier *history.Request) bool { return isSentBehind(request, earlier) }
+		if hasMissedItsBlock || request.Refusal == refusal.NonceTooHigh && slices.ContainsFunc(allowed, follows) {
+			allowed = append(allowed, request)
+			r.Refused[request.Refusal.String()]--
+		}
+	}
+	check(n.t, saved.Err())
+	return r
+}
+
+// isSentBehind reports whether a request has a nonce after one of an earlier request, whose answer had yet to come.
+func isSentBehind(request, earlier *history.Request) bool {
+	followsALeg := func(leg history.Leg) bool {
+		return slices.ContainsFunc(earlier.Legs, func(l history.Leg) bool { return l.Chain == leg.Chain && l.Nonce < leg.Nonce })
+	}
+	return request.Sender == earlier.Sender && request.Scheduled <= earlier.Done() && slices.ContainsFunc(request.Legs, followsALeg)
 }
 
 func (n *oldNetwork) stop(name string) {

@@ -98,6 +98,7 @@ type oldNetwork struct {
 	up          *exec.Cmd
 	nodes       []devnet.Node
 	byHand      map[string]*exec.Cmd // the nodes that the test has started itself
+	restarts    []restart
 }
 
 func startOldNetwork(t *testing.T, commit string) *oldNetwork {

@@ -41,9 +41,11 @@ A race in the last second of a process that has already finished its work is no 
 | | time |
 | --- | --- |
 | 3f7daad9 on 32 cores, with many results cached | 1,687 s |
-| Now, on 32 cores, with none cached: an estimate from the figures above | 12 to 15 minutes: 1 for the first stage, 4 to 6 for the second, and 7 to 8 for the third |
+| d5d5ae0a on 32 cores, with no result cached, in a new clone | **879 s, which misses 720 s**: 96 for the first stage with its builds, 242 for the second, and 530 for the third |
 | The third stage on 8 busy cores | 2,032 s |
 | `make check` after a change to the gateway, the slowest package, on 3 cores | 95 s |
+
+The third stage is bound by the networks' wait for cores: its units end after 344 s. We had estimated 7 to 8 minutes for it.
 
 The gateway's four longest waits are skipped in `make check`, which took 146 s with them. Nothing has been run on two cores.
 

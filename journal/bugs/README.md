@@ -1025,6 +1025,7 @@ The command removes the last three from a bug that is no longer open.
 | 2364 | [Free space was counted in the wrong unit](2364-free-space-in-the-wrong-unit.md) | fixed |
 | 2365 | [A null in a genesis or a workload was read as zero](2365-null-read-as-zero.md) | fixed |
 | 2366 | [`backup` refused a newly formatted volume](2366-backup-refuses-a-new-volume.md) | fixed |
+| 2367 | [The test of an upgrade forbade a refusal that G30 allows](2367-upgrade-test-forbade-a-refusal-of-g30.md) | fixed |
 | 2400 | [A renewal of the certificates made a recovery ignore intact pages](2400-renewal-voids-the-cashbook.md) | fixed |
 | 2401 | [A second successor paid the promises that the first had inherited, kept or paid](2401-second-successor-pays-inherited-promises-again.md) | fixed |
 | 2402 | [An undone first surety deposit stopped a chain that needed none](2402-undone-first-surety-stops-a-chain.md) | fixed |
