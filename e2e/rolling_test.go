@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // TestTheReleaseBeforeIsUpgradedWithNoStop upgrades every node of that release in turn, under its own load and audit.
@@ -88,7 +89,8 @@ type restart struct {
 }
 
 // withoutClosedBlocks takes out of a report the one refusal that G30 allows: that of a request for the next block only, which
-// has waited for the restart of one of its own chains. Its sender's later nonces, if already sent, must be refused with it.
+// has waited for the restart of one of its own chains until that block closed. Its sender's later nonces, if already
+// sent, must be refused with it.
 func (n *oldNetwork) withoutClosedBlocks(r report.Report) report.Report {
 	dirs, _ := filepath.Glob(filepath.Join(n.output, "history", "*"))
 	saved, err := history.Open(dirs...)
@@ -109,7 +111,7 @@ func (n *oldNetwork) withoutClosedBlocks(r report.Report) report.Report {
 			return overlaps && slices.ContainsFunc(request.Legs, isOwn)
 		}
 		hasMissedItsBlock := request.Refusal == refusal.Unavailable && isNextBlockOnly[request.Scheduled] &&
-			slices.ContainsFunc(n.restarts, hasWaitedFor)
+			slices.ContainsFunc(n.restarts, hasWaitedFor) && spansACutOff(&saved.Run, request)
 		follows := func(earlier *history.Request) bool { return isSentBehind(request, earlier) }
 		if hasMissedItsBlock || request.Refusal == refusal.NonceTooHigh && slices.ContainsFunc(allowed, follows) {
 			allowed = append(allowed, request)
@@ -118,6 +120,19 @@ func (n *oldNetwork) withoutClosedBlocks(r report.Report) report.Report {
 	}
 	check(n.t, saved.Err())
 	return r
+}
+
+// spansACutOff reports whether a block of one of a request's chains may have closed before its answer. A chain's delay, up to
+// the lag limit, makes a block close earlier, and a gateway's view of the cut-off is as old as a heartbeat's way to it.
+func spansACutOff(run *history.Run, request *history.Request) bool {
+	const heartbeatTransit = 100 * time.Millisecond
+	tuning := config.DefaultTuning()
+	return slices.ContainsFunc(request.Legs, func(leg history.Leg) bool {
+		lastClosed := func(at time.Duration) promise.BlockNumber {
+			return run.Genesis.BlockAt(int(leg.Chain), run.StartMs+(at+tuning.Cutoff).Milliseconds())
+		}
+		return lastClosed(request.Scheduled.Duration()-heartbeatTransit) < lastClosed(request.Done().Duration()+tuning.LagLimit)
+	})
 }
 
 // isSentBehind reports whether a request has a nonce after one of an earlier request, whose answer had yet to come.

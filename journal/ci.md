@@ -42,6 +42,7 @@ A race in the last second of a process that has already finished its work is no 
 | --- | --- |
 | 3f7daad9 on 32 cores, with many results cached | 1,687 s |
 | d5d5ae0a on 32 cores, with no result cached, in a new clone | **879 s, which misses 720 s**: 96 for the first stage with its builds, 242 for the second, and 530 for the third |
+| dd45444d, likewise | **925 s**: 73, 270 and 572 |
 | The third stage on 8 busy cores | 2,032 s |
 | `make check` after a change to the gateway, the slowest package, on 3 cores | 95 s |
 
