@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -173,13 +172,11 @@ func (s *rollupTeam) change() {
 }
 
 func (s *rollupTeam) startOutsideOracle() (url string) {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	check(s.t, err)
-	check(s.t, free.Close())
-	cmd := keelhaul(s.t, "follow", "record", "--url", s.Gateway(0), "--data", s.t.TempDir(), "--listen", free.Addr().String())
+	address := harness.FreeAddress(s.t)
+	cmd := keelhaul(s.t, "follow", "record", "--url", s.Gateway(0), "--data", s.t.TempDir(), "--listen", address)
 	check(s.t, cmd.Start())
 	s.t.Cleanup(func() { _ = cmd.Wait() }) // The test's end interrupts it.
-	return "http://" + free.Addr().String()
+	return "http://" + address
 }
 
 func (s *rollupTeam) follow(oracle string) {

@@ -115,11 +115,7 @@ func Start(t *testing.T, o devnet.Options) *Network {
 func Reserve(t *testing.T) (dir string, port int) {
 	t.Helper()
 	TakeCores(t, coresPerNetwork)
-	port, release, err := devnet.ReservePorts()
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(release)
+	port = FirstPort(t)
 	dir = filepath.Join(t.TempDir(), "network")
 	t.Cleanup(func() { checkLogs(t, dir) })
 	return dir, port

@@ -45,7 +45,7 @@ func newAccount(t *testing.T, network *harness.Network) (privateKey, transfer st
 
 // userCommands runs each command that needs only a URL. Two have nothing to do here, and must get the gateway's refusal.
 func (r route) userCommands(t *testing.T, network *harness.Network) {
-	listen := fmt.Sprint("127.0.0.1:", freePorts(t, 1)[0])
+	listen := harness.FreeAddress(t)
 	oracle := r.keelhaul(t, "follow", "record", "--data", t.TempDir(), "--listen", listen)
 	key, transfer := newAccount(t, network)
 	saved, receipt := filepath.Join(t.TempDir(), "receipt.json"), new(promise.Receipt)
@@ -149,7 +149,7 @@ func secretsStayHidden(t *testing.T, network *harness.Network, good route) {
 	}))
 	defer failing.Close()
 	broken := route{url: strings.Replace(failing.URL, "//", "//desk:sesame@", 1) + prefix}
-	oracle := broken.keelhaul(t, "follow", "record", "--data", t.TempDir(), "--listen", fmt.Sprint("127.0.0.1:", freePorts(t, 1)[0]))
+	oracle := broken.keelhaul(t, "follow", "record", "--data", t.TempDir(), "--listen", harness.FreeAddress(t))
 	harness.Eventually(t, "the oracle has failed often", func() error {
 		if failures.Load() < 10 {
 			return errors.New(oracle.printed(t))

@@ -92,7 +92,8 @@ type route struct {
 
 // startProxies runs nginx in front of a gateway, and tinyproxy in front of that, and returns the routes by their names.
 func startProxies(t *testing.T, gateway string) map[string]route {
-	dir, ports := t.TempDir(), freePorts(t, 4)
+	dir, first := t.TempDir(), harness.FirstPort(t)
+	ports := [...]int{first, first + 1, first + 2, first + 3}
 	for name, text := range map[string]string{
 		"nginx.conf":     fmt.Sprintf(nginxConfig, ports[0], ports[1], ports[2], innerHost),
 		"gateway.conf":   fmt.Sprintf(gatewayConfig, prefix, gateway, idleTimeout),
@@ -140,16 +141,6 @@ func serve(t *testing.T, port int, name string, args ...string) {
 		}
 		return err
 	})
-}
-
-func freePorts(t *testing.T, count int) (ports []int) {
-	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
-		defer listener.Close()
-		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
-	}
-	return ports
 }
 
 func certificateAndKey(t *testing.T) string {

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"math/big"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -53,10 +52,9 @@ func TestOldReceiptsAndSplitsArePaidFromAnArchive(t *testing.T) {
 	restart := injectInto(t, network, "kill", archive.Name)
 	must(t, verdictstore.KeepForGood(disk.OS, archive.DataDir))
 	restart()
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, errors.Join(err, free.Close()))
+	address := harness.FreeAddress(t)
 	outsider := harness.Command(t, harness.Binary, "follow", "record", "--archive", "--url", network.Gateway(0),
-		"--data", t.TempDir(), "--listen", free.Addr().String())
+		"--data", t.TempDir(), "--listen", address)
 	must(t, outsider.Start())
 	t.Cleanup(func() { _ = outsider.Wait() }) // The test's end interrupts it.
 
@@ -113,7 +111,7 @@ func TestOldReceiptsAndSplitsArePaidFromAnArchive(t *testing.T) {
 	if err := jsonrpc.Call(ctx, network.Config.Of(config.Settlement)[0].URL(), nil, "keelhaul_claim", fourth); !errors.Is(err, refusal.Unavailable) {
 		t.Errorf("without the archive, a claim gets %v", err)
 	}
-	run(t, harness.Binary, "claim", "--url", network.Gateway(0), "--archive", "http://"+free.Addr().String(), file)
+	run(t, harness.Binary, "claim", "--url", network.Gateway(0), "--archive", "http://"+address, file)
 	want := new(big.Int).Mul(alone.Promise.Penalty.ToBig(), big.NewInt(4))
 	if paid, err := c.Balance(ctx, victim.address); err != nil || paid.Cmp(want.Add(want, refused.Options.Penalty)) != 0 {
 		t.Errorf("%v wei are paid, and not %v: %v", paid, want, err)
