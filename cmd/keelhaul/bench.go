@@ -108,6 +108,7 @@ func (c *benchCmd) runLocal(ctx context.Context, o bench.Options) (err error) {
 	fmt.Printf("Starting the network in %s.\n", c.Dir)
 	o.Local, err = devnet.Up(ctx, devnet.Options{
 		Dir: c.Dir, Port: c.Port, Gateways: o.Workload.Gateways(), Standbys: o.Workload.Network.Standbys,
+		Zones:   o.Workload.Network.Zones,
 		Binary:  c.Program,
 		Genesis: o.Workload.Shape,
 		Tuning:  config.Rate(o.Workload.PeakRate()).SizeLoadTest,

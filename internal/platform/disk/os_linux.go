@@ -2,6 +2,7 @@ package disk
 
 import (
 	"io/fs"
+	"math"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -66,7 +67,7 @@ func (osFS) SyncDir(dir string) error {
 		return err
 	}
 	defer f.Close()
-	return onDevice(f.Sync)
+	return onDevice(func() error { delaySync(); return f.Sync() })
 }
 
 func (osFS) Sleep(d time.Duration) { time.Sleep(d) }
@@ -76,6 +77,7 @@ type osFile struct{ *os.File }
 
 func (f osFile) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = onDevice(func() error {
+		defer beforeChange(f.File, offset, int64(len(p)))()
 		n, err = f.File.WriteAt(p, offset)
 		return err
 	})
@@ -92,12 +94,19 @@ func (f osFile) Size() (int64, error) {
 }
 
 func (f osFile) Truncate(size int64) error {
-	return onDevice(func() error { return f.File.Truncate(size) })
+	return onDevice(func() error {
+		defer beforeChange(f.File, size, math.MaxInt64)()
+		return f.File.Truncate(size)
+	})
 }
 
 // Sync uses fdatasync, because syncing the file's times would cost a second write to the device.
 func (f osFile) Sync() error {
-	return onDevice(func() error { return os.NewSyscallError("fdatasync", unix.Fdatasync(f.fd())) })
+	return onDevice(func() error {
+		defer beforeSync(f.File)()
+		delaySync()
+		return os.NewSyscallError("fdatasync", unix.Fdatasync(f.fd()))
+	})
 }
 
 func (f osFile) LockToRead() bool {

@@ -94,6 +94,8 @@ type Node struct {
 	// stopped is closed when Run returns.
 	stopped chan struct{}
 	stall   stallFault
+	// powerCut begins the one power cut that a test may inject.
+	powerCut sync.Once
 }
 
 // AnyRole lets Open take the role from the configuration.

@@ -3,14 +3,18 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/process"
@@ -60,6 +64,24 @@ type Fault struct {
 	Stall bool `json:"stall"`
 	// Kill makes the node send itself SIGKILL, once it has answered.
 	Kill bool `json:"kill,omitzero"`
+	// SyncMs makes every fsync take that many milliseconds longer.
+	SyncMs int `json:"syncMs,omitzero"`
+	// PowerCut makes the node lose its unsynced writes and send itself SIGKILL, PowerCutNotice later. It cannot be undone.
+	PowerCut bool `json:"powerCut,omitzero"`
+}
+
+// PowerCutNotice is for how long a node remembers its writes before a power cut. Older ones count as written back.
+const PowerCutNotice = 500 * time.Millisecond
+
+// cutPower ends the process as a power cut would.
+func (n *Node) cutPower(cut *disk.PowerCut) {
+	if n.Transport != nil {
+		n.Transport.Inject(transport.Fault{Block: config.Roles})
+	}
+	lost, err := cut.Strike()
+	// The log's queue would not be written in time.
+	slog.New(slog.NewTextHandler(os.Stderr, nil)).Warn("power cut", "node", n.Name, "lostWrites", lost, "error", err)
+	_ = syscall.Kill(syscall.Getpid(), syscall.SIGKILL)
 }
 
 // A stallFault starts and ends the stalls of this process's disk.
@@ -94,7 +116,7 @@ func (s *stallFault) isActive() bool {
 
 func (n *Node) injectFault(w http.ResponseWriter, r *http.Request) {
 	var fault Fault
-	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4096))
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, 64<<10))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&fault); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
@@ -105,7 +127,15 @@ func (n *Node) injectFault(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).Flush() // The fault stands even if its sender has left.
 		_ = syscall.Kill(syscall.Getpid(), syscall.SIGKILL)
 	}
-	n.Logger.Warn("fault injected", "block", fault.Block, "delay", fault.Delay, "ms", fault.Ms, "stall", fault.Stall)
+	if fault.PowerCut && process.Current == nil {
+		n.powerCut.Do(func() {
+			cut := disk.ExpectPowerCut()
+			time.AfterFunc(PowerCutNotice, func() { n.cutPower(cut) })
+		})
+	}
+	n.Logger.Warn("fault injected", "block", fault.Block, "delay", fault.Delay, "ms", fault.Ms, "stall", fault.Stall,
+		"syncMs", fault.SyncMs, "paths", len(fault.Paths), "powerCut", fault.PowerCut)
+	disk.SlowSyncs(time.Duration(fault.SyncMs) * time.Millisecond)
 	n.stall.set(fault.Stall)
 	if n.Transport != nil { // An oracle has no peers to be cut off from.
 		n.Transport.Inject(fault.Fault)

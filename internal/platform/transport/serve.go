@@ -173,7 +173,7 @@ func (t *Transport) receive(conn *stripedConn, peer config.Node, deliver Deliver
 	}
 	filter := faultFilter{
 		faults:  &t.faults,
-		role:    peer.Role,
+		peer:    peer,
 		deliver: func(messages []any) { deliver(peer.Name, messages) },
 	}
 	var batch []any
@@ -183,7 +183,7 @@ func (t *Transport) receive(conn *stripedConn, peer config.Node, deliver Deliver
 			if l := (*t.links.Load())[peer.Name]; l != nil {
 				l.wasHeard.Store(true)
 			}
-			filter.forward(batch)
+			filter.forward(batch, bytes)
 			clear(batch)
 			batch = batch[:0]
 		}
@@ -201,7 +201,7 @@ func (t *Transport) receive(conn *stripedConn, peer config.Node, deliver Deliver
 		}
 		t.mu.Unlock()
 		if current {
-			filter.forward([]any{&protocol.Disconnected{}})
+			filter.forward([]any{&protocol.Disconnected{}}, 0)
 		}
 		filter.close()
 	}()

@@ -118,10 +118,12 @@ func Run(ctx context.Context, o Options) (err error) {
 
 // check returns an error if the workload cannot run on this network with these options.
 func (o *Options) check() error {
+	checkFaults := o.checkTargets
 	if o.Local == nil {
-		if err := o.checkRemoteFaults(); err != nil {
-			return err
-		}
+		checkFaults = o.checkRemoteFaults
+	}
+	if err := checkFaults(); err != nil {
+		return err
 	}
 	if o.Shares > o.Workload.Connections {
 		return fmt.Errorf("%d shares need at least as many connections; raise connections in the workload", o.Shares)

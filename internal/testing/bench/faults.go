@@ -20,13 +20,24 @@ const (
 	readyTimeout      = time.Minute
 )
 
+// checkTargets returns an error if a fault of the workload names a target that the local network lacks.
+func (o *Options) checkTargets() error {
+	for i, f := range o.Workload.Faults {
+		if err := o.Local.CheckTarget(f.Target); err != nil {
+			return fmt.Errorf("faults[%d]: %w", i, err)
+		}
+	}
+	return nil
+}
+
 // injectFault injects a fault at its time, unless loadCtx has ended by then, and undoes the fault when its duration is
 // over.
 func (s *runner) injectFault(ctx, loadCtx context.Context, f workload.Fault) error {
-	if !s.sleepUntil(loadCtx, f.At) {
+	fault := devnet.Fault{Do: f.Do, Target: f.Target, Ms: f.Ms, Percent: f.Percent}
+	if !s.sleepUntil(loadCtx, f.At-fault.Notice().Seconds()) {
 		return nil
 	}
-	nodes, undo, err := s.Local.Inject(ctx, devnet.Fault{Do: f.Do, Target: f.Target, Ms: f.Ms})
+	nodes, undo, err := s.Local.Inject(ctx, fault)
 	if err != nil {
 		return err
 	}
@@ -39,7 +50,9 @@ func (s *runner) injectFault(ctx, loadCtx context.Context, f workload.Fault) err
 	if err := undo(ctx); err != nil {
 		return err
 	}
-	s.watcher.Faulted(nodes, -1)
+	if !f.OnlySlows() {
+		s.watcher.Faulted(nodes, -1)
+	}
 	s.printf("%6.1f s  undid %s %s", time.Since(s.run.Start()).Seconds(), f.Do, strings.Join(nodes, ", "))
 	if restarted := restartedAmong(nodes, before, s.Local.Nodes()); len(restarted) > 0 {
 		s.timeRestart(ctx, index, restarted, undoneAt)
@@ -49,7 +62,9 @@ func (s *runner) injectFault(ctx, loadCtx context.Context, f workload.Fault) err
 
 // noteFault records that a fault has hit the nodes, and returns its index among the run's faults.
 func (s *runner) noteFault(f workload.Fault, nodes []string) int {
-	s.watcher.Faulted(nodes, 1)
+	if !f.OnlySlows() {
+		s.watcher.Faulted(nodes, 1)
+	}
 	s.mu.Lock()
 	index := len(s.run.Faults)
 	s.run.Faults = append(s.run.Faults, history.Fault{Fault: f, Nodes: nodes})

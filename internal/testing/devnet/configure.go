@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -41,6 +42,9 @@ func configure(dir string, o Options) (*config.Network, error) {
 	var err error
 	if t.Nodes, err = placeLocally(g, counts, cmp.Or(o.Port, DefaultPort)); err != nil {
 		return nil, err
+	}
+	if o.Zones {
+		spreadOverZones(&t)
 	}
 	if err := checkPorts(t.Nodes); err != nil {
 		return nil, err
@@ -75,6 +79,9 @@ func (o Options) reconfigure(c *config.Network) error {
 			return err
 		}
 		for i, place := range places {
+			if len(c.Zones) > 0 {
+				place = movedTo(place, c.Nodes[i].Host())
+			}
 			if c.Nodes[i].HTTP = place.HTTP; c.Nodes[i].Peer != "" {
 				c.Nodes[i].Peer = place.Peer
 			}
@@ -105,4 +112,23 @@ func placeLocally(g *genesis.Genesis, counts map[config.Role]int, port int) ([]c
 		hosts[role] = slices.Repeat([]string{loopback}, max(count, 0))
 	}
 	return Place(g, hosts, port)
+}
+
+// spreadOverZones puts the nodes of each role into three zones in turn, and a standby into the zone after its chain's.
+func spreadOverZones(t *config.Topology) {
+	const zones = 3
+	t.Zones = map[string]string{}
+	for i, node := range t.Nodes {
+		turn := slices.Index(t.Names(node.Role), node.Name)
+		if node.IsStandby() {
+			turn = slices.Index(t.Names(node.Role), node.ChainName()) + 1
+		}
+		host := fmt.Sprintf("127.0.%d.1", turn%zones)
+		t.Zones[host], t.Nodes[i] = fmt.Sprint("zone-", turn%zones+1), movedTo(node, host)
+	}
+}
+
+func movedTo(node config.Node, host string) config.Node {
+	node.HTTP, node.Peer = strings.Replace(node.HTTP, loopback, host, 1), strings.Replace(node.Peer, loopback, host, 1)
+	return node
 }

@@ -10,8 +10,8 @@
 // got a dead node's pid is never signalled.
 //
 // devnet.go, configure.go and layout.go start a network, stop.go stops it, and gateways.go adds and removes gateways.
-// fault.go, postfault.go and disks.go inject faults. process.go, status.go and leader.go track the nodes. control.go
-// serves control.sock, and dashboard.go and swap.go implement the dashboard's buttons.
+// fault.go, targets.go, postfault.go and disks.go inject faults. process.go, status.go and leader.go track the nodes.
+// control.go serves control.sock, and dashboard.go and swap.go implement the dashboard's buttons.
 package devnet
 
 import (
@@ -44,6 +44,8 @@ type Options struct {
 	Gateways, Sequencers int
 	// Standbys gives each chain of a new network a standby.
 	Standbys bool
+	// Zones spreads the nodes of a new network over three zones, each on a loopback address of its own.
+	Zones bool
 	// EVM names the chains that run on geth, which must lie beside Binary.
 	EVM []string
 	// Binary is the keelhaul command; by default, the running program.

@@ -73,8 +73,8 @@ func (m *member) runsAs(args []string) bool {
 // checkEngineFault refuses a fault that needs the help of its target, or knowledge of its files, if that is a geth.
 func checkEngineFault(f Fault, targets []*member) error {
 	isEngine := func(m *member) bool { return m.Role == Engine }
-	if isPossible := f.pauses() || (f.kills() && f.Do != corrupt); !isPossible && slices.ContainsFunc(targets, isEngine) {
-		return fmt.Errorf("an engine can be killed, paused, wiped or rewound, but takes no %s", f.Do)
+	if isPossible := f.pauses() || f.starves() || (f.kills() && f.Do != corrupt); !isPossible && slices.ContainsFunc(targets, isEngine) {
+		return fmt.Errorf("an engine can be killed, paused, starved, wiped or rewound, but takes no %s", f.Do)
 	}
 	return nil
 }

@@ -10,33 +10,49 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
 
 // A Fault is one of the faults that docs/workloads.md describes. Do names the action, such as "kill", and Target names
-// the nodes that it strikes. Ms is the delay of a lag, in milliseconds.
+// the nodes that it strikes. Ms and Percent say how bad some faults are.
 type Fault struct {
-	Do     string `json:"do"`
-	Target string `json:"target"`
-	Ms     int    `json:"ms,omitempty"`
+	Do      string  `json:"do"`
+	Target  string  `json:"target"`
+	Ms      int     `json:"ms,omitempty"`
+	Percent float64 `json:"percent,omitempty"`
 }
 
 // These are the values of Fault.Do.
 const (
-	kill    = "kill"
-	wipe    = "wipe"
-	rewind  = "rewind"
-	corrupt = "corrupt"
-	pause   = "pause"
-	stall   = "stall"
-	isolate = "isolate"
-	cut     = "cut"
-	lag     = "lag"
+	kill     = "kill"
+	wipe     = "wipe"
+	rewind   = "rewind"
+	corrupt  = "corrupt"
+	pause    = "pause"
+	stall    = "stall"
+	isolate  = "isolate"
+	cut      = "cut"
+	lag      = "lag"
+	power    = "power"
+	fsync    = "fsync"
+	distance = "distance"
+	loss     = "loss"
+	starve   = "starve"
 )
 
 func (f Fault) damagesDisk() bool { return f.Do == wipe || f.Do == rewind || f.Do == corrupt }
-func (f Fault) kills() bool       { return f.Do == kill || f.damagesDisk() }
+func (f Fault) kills() bool       { return f.Do == kill || f.Do == power || f.damagesDisk() }
 func (f Fault) pauses() bool      { return f.Do == pause }
+func (f Fault) starves() bool     { return f.Do == starve }
+
+// Notice returns how long after the call of Inject the fault strikes.
+func (f Fault) Notice() time.Duration {
+	if f.Do == power {
+		return node.PowerCutNotice
+	}
+	return 0
+}
 
 // hasFault reports whether a fault of the given kind is in force on m. The caller holds n.mu.
 func (m *member) hasFault(kind func(Fault) bool) bool {
@@ -47,12 +63,15 @@ func (m *member) hasFault(kind func(Fault) bool) bool {
 // when the last fault that keeps it down is undone. An undo that restarts a node returns once the process has started,
 // not once it is ready. After Stop, undo does nothing.
 func (n *Network) Inject(ctx context.Context, f Fault) (targets []string, undo func(context.Context) error, err error) {
-	if f.Target == "leader" || f.Target == "follower" {
+	if strings.Contains(f.Target, "leader") || strings.Contains(f.Target, "follower") {
 		n.noteLeader(ctx)
 	}
 	hit, killed, err := n.applyFault(&f)
 	if err != nil {
 		return nil, nil, err
+	}
+	if f.Do == power {
+		n.cutPower(ctx, hit, killed)
 	}
 	for _, p := range killed {
 		if !p.await(time.Now().Add(time.Minute)) {
@@ -62,9 +81,10 @@ func (n *Network) Inject(ctx context.Context, f Fault) (targets []string, undo f
 	for _, m := range hit {
 		targets = append(targets, m.Name)
 		if err == nil {
-			err = errors.Join(n.damageDisk(m, f), n.postFault(ctx, m))
+			err = n.damageDisk(m, f)
 		}
 	}
+	err = errors.Join(err, n.postFaults(ctx, n.affectedBy(f, hit)))
 	undo = func(ctx context.Context) error { return n.undo(ctx, &f, hit) }
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("%s %s: %w", f.Do, f.Target, err), undo(ctx))
@@ -85,8 +105,12 @@ func (n *Network) applyFault(f *Fault) (hit []*member, killed []process, err err
 		p := m.locate()
 		switch {
 		case f.kills():
-			p.signal(syscall.SIGKILL)
+			if f.Do != power {
+				p.signal(syscall.SIGKILL)
+			}
 			killed = append(killed, p)
+		case f.starves():
+			go n.starve(m, f)
 		case f.pauses():
 			p.pause()
 		}
@@ -96,15 +120,14 @@ func (n *Network) applyFault(f *Fault) (hit []*member, killed []process, err err
 
 // chooseTargets returns the nodes that f would hit, or why f cannot be applied. The caller holds n.mu.
 func (n *Network) chooseTargets(f Fault) ([]*member, error) {
+	if err := (workload.Fault{Do: f.Do, Ms: f.Ms, Percent: f.Percent}).CheckAction(""); err != nil {
+		return nil, err
+	}
 	switch {
 	case !n.serving:
 		return nil, errors.New("the network is stopping")
 	case !n.Config.Genesis.Testing:
 		return nil, errors.New("this network was not made for testing, and takes no faults")
-	case !slices.Contains(workload.FaultKinds, f.Do):
-		return nil, fmt.Errorf("%q is no fault; use one of %s", f.Do, strings.Join(workload.FaultKinds, ", "))
-	case f.Do == lag && f.Ms <= 0:
-		return nil, errors.New("say how long the lag is, with ms above zero")
 	case f.Do == lag && !slices.ContainsFunc(n.of(config.ChainRole), func(m *member) bool { return m.Name == f.Target }):
 		return nil, fmt.Errorf("only a chain can lag; name one of %s",
 			strings.Join(n.Config.Names(config.ChainRole), ", "))
@@ -123,49 +146,11 @@ func (n *Network) chooseTargets(f Fault) ([]*member, error) {
 	return hit, nil
 }
 
-// resolve returns the members that f's target names. The caller holds n.mu.
-func (n *Network) resolve(f Fault) ([]*member, error) {
-	switch f.Target {
-	case "leader":
-		return slices.DeleteFunc(n.of(config.Sequencer), func(m *member) bool { return m != n.lastLeader }), nil
-	case "follower":
-		followers := slices.DeleteFunc(n.of(config.Sequencer), func(m *member) bool { return m == n.lastLeader })
-		return firstHealthy(followers), nil
-	case "sequencers":
-		return n.of(config.Sequencer), nil
-	case "gateway", "oracle":
-		return firstHealthy(n.of(config.Role(f.Target))), nil
-	case "settlement":
-		if f.damagesDisk() {
-			return firstHealthy(n.of(config.Settlement)), nil
-		}
-		return n.of(config.Settlement), nil
-	}
-	if i := slices.IndexFunc(n.members(), func(m *member) bool { return m.Name == f.Target }); i >= 0 {
-		return []*member{n.members()[i]}, nil
-	}
-	return nil, fmt.Errorf("%q is no target; use leader, follower, sequencers, gateway, oracle, settlement, or a name in %s",
-		f.Target, ClusterFile(n.dir))
-}
-
-// firstHealthy returns the first of members that is running and has no fault, if there is one.
-func firstHealthy(members []*member) []*member {
-	for _, m := range members {
-		if len(m.faults) == 0 && m.locate().awake() {
-			return []*member{m}
-		}
-	}
-	return nil
-}
-
 func (n *Network) undo(ctx context.Context, f *Fault, hit []*member) (err error) {
 	for _, m := range hit {
 		err = errors.Join(err, n.release(m, f))
 	}
-	for _, m := range hit {
-		err = errors.Join(err, n.postFault(ctx, m))
-	}
-	return err
+	return errors.Join(err, n.postFaults(ctx, n.affectedBy(*f, hit)))
 }
 
 // release removes f from m, and restarts or resumes m unless another fault keeps it down.
@@ -188,4 +173,26 @@ func (n *Network) release(m *member, f *Fault) error {
 		return n.writeClusterFile()
 	}
 	return nil
+}
+
+// starvePeriod is the time in which a starved node runs once, and is stopped once.
+const starvePeriod = 20 * time.Millisecond
+
+// starve stops m for a share of each period, as a quota of processor time does, until f is undone.
+func (n *Network) starve(m *member, f *Fault) {
+	withheld := time.Duration(f.Percent / 100 * float64(starvePeriod))
+	signal := func(sig syscall.Signal) (isInForce bool) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		isInForce = n.serving && slices.Contains(m.faults, f)
+		if !m.hasFault(Fault.pauses) && (isInForce || sig == syscall.SIGCONT) {
+			m.process.signal(sig)
+		}
+		return isInForce
+	}
+	for signal(syscall.SIGSTOP) {
+		time.Sleep(withheld)
+		signal(syscall.SIGCONT)
+		time.Sleep(starvePeriod - withheld)
+	}
 }

@@ -57,7 +57,12 @@ func (n *Network) findLeader(ctx context.Context) (leader *member, status Status
 func (n *Network) paused(m *member) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return m.process.state() == statePaused
+	return m.isPaused()
+}
+
+// isPaused reports whether m is stopped for longer than starving stops it. The caller holds n.mu.
+func (m *member) isPaused() bool {
+	return m.process.state() == statePaused && (m.hasFault(Fault.pauses) || !m.hasFault(Fault.starves))
 }
 
 // noteLeader brings n.lastLeader up to date.

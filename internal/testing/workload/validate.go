@@ -50,11 +50,11 @@ func (w *Workload) validate() error {
 		p.require(f.At >= 0 && f.At <= w.Duration().Seconds(),
 			"set faults[%d].at to between 0 and %g, when the phases end",
 			i, w.Duration().Seconds())
-		p.require(slices.Contains(FaultKinds, f.Do), "faults[%d].do is %q; use one of %v", i, f.Do, FaultKinds)
+		err := f.CheckAction(fmt.Sprintf("faults[%d].", i))
+		p.require(err == nil, "%w", err)
 		p.require(f.Target != "", "give faults[%d] a target", i)
 		validDuration := f.For == nil || (*f.For >= 0 && *f.For <= maxSeconds)
 		p.require(validDuration, "set faults[%d].for to a number of seconds, or leave it out", i)
-		p.require(f.Do != "lag" || f.Ms > 0, "set faults[%d].ms to the lag in milliseconds", i)
 	}
 	return errors.Join(p...)
 }

@@ -1,8 +1,8 @@
 // Package workload reads the files that docs/workloads.md describes, and draws their traffic. It has no clock and no
 // I/O beyond Load: the same file and seed give the same arrivals on every machine.
 //
-// workload.go defines the file format, validate.go checks a file, phases.go answers questions about the phases, and
-// arrivals.go draws the requests.
+// workload.go defines the file format, validate.go checks a file, faults.go describes the faults, phases.go answers
+// questions about the phases, and arrivals.go draws the requests.
 package workload
 
 import (
@@ -111,22 +111,10 @@ func (p *Phase) rateAt(seconds float64) float64 {
 type Network struct {
 	Gateways        *int     `json:"gateways,omitempty"`
 	Standbys        bool     `json:"standbys,omitempty"`
+	Zones           bool     `json:"zones,omitempty"`
 	EscrowEther     *float64 `json:"escrowEther,omitempty"`
 	AccountGasShare *float64 `json:"accountGasShare,omitempty"`
 }
-
-// A Fault is injected At seconds into the run. It is undone For seconds later, or never if For is nil. Do names the
-// action, such as "kill", and Target names the nodes that it strikes. Ms is the delay of a lag, in milliseconds.
-type Fault struct {
-	At     float64  `json:"at"`
-	Do     string   `json:"do"`
-	Target string   `json:"target"`
-	For    *float64 `json:"for,omitempty"`
-	Ms     int      `json:"ms,omitempty"`
-}
-
-// FaultKinds lists what a Fault can do.
-var FaultKinds = []string{"kill", "wipe", "rewind", "corrupt", "pause", "stall", "isolate", "cut", "lag"}
 
 // Load reads and checks a workload file.
 func Load(path string) (*Workload, error) {

@@ -65,6 +65,9 @@ func TestErrorsNameTheField(t *testing.T) {
 		{`"at": 3`, `"at": 21`, "faults[0].at"},
 		{`"lag"`, `"melt"`, `faults[0].do is "melt"`},
 		{`, "ms": 250`, ``, "faults[0].ms"},
+		{`"lag"`, `"power"`, "leave out faults[0].ms"},
+		{`"ms": 250`, `"ms": 250, "percent": 1`, "leave out faults[0].percent"},
+		{`"ms": 250`, `"ms": 3600001`, "between 1 and 3600000"},
 	} {
 		_, err := Parse([]byte(strings.Replace(example, c[0], c[1], 1)))
 		if err == nil || !strings.Contains(err.Error(), c[2]) {
