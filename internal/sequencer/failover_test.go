@@ -104,7 +104,12 @@ func (c *cluster) expectNoClosingWithoutALeg(block promise.BlockNumber) {
 
 func TestALeaderDecidesNothingWithoutAPermit(t *testing.T) {
 	c := newCluster(t)
-	c.loses = isA[*protocol.Permit]
+	c.loses = func(sent envelope) bool {
+		if m, isRaft := sent.message.(*protocol.Raft); isRaft {
+			m.PermitIndex = 0
+		}
+		return isA[*protocol.Permit](sent)
+	}
 	open := c.propose()
 	c.runUntil(c.seal(open))
 	if len(c.outputs) > 0 {
@@ -125,11 +130,11 @@ func TestAReplicaGivesNoPermitForATermThatItHasLeft(t *testing.T) {
 	follower := c.follower()
 	barrier := follower.Replica.Trust().Barrier
 	term := follower.Replica.Term()
-	if permit := follower.permitGiver.Give(&protocol.WantPermit{Term: term - 1}); permit != nil {
+	if permit := follower.permitGiver.Give(c.now, &protocol.WantPermit{Term: term - 1}); permit != nil {
 		t.Errorf("got %+v", permit)
 	}
-	follower.permitGiver = order.NewPermitGiver(follower.Replica) // as after a restart
-	if permit := follower.permitGiver.Give(&protocol.WantPermit{Term: term}); permit.Earlier != barrier || barrier == 0 {
+	follower.permitGiver = order.NewPermitGiver(follower.Replica, follower.book) // as after a restart
+	if permit := follower.permitGiver.Give(c.now, &protocol.WantPermit{Term: term}); permit.Earlier != barrier || barrier == 0 {
 		t.Errorf("got %+v from a replica whose barrier is entry %d", permit, barrier)
 	}
 }

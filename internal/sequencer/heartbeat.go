@@ -28,7 +28,7 @@ func (s *Sequencer) heartbeat() {
 	leading := s.leadership != nil
 	s.announcer.Announce(leading)
 	if leading {
-		s.leadership.permits.AskAgain()
+		s.leadership.permits.Ask(s.now)
 	}
 	report := s.windows.WithPeaks(s.now, s.offer.Measure())
 	report.Anchored = s.tracker.AnchoredHere()

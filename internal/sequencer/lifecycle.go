@@ -134,7 +134,7 @@ func (s *Sequencer) startLeading() {
 	leader.deliverers = deliver.NewDeliverers(s.streams, tuning, host, s.otherSequencers)
 	s.leadership = leader
 	leader.proposer.AllowForLinks()
-	leader.permits.AskForEarlier()
+	leader.permits.Ask(s.now)
 	s.streams.StartLeading(s.now)
 }
 

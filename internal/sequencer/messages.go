@@ -59,12 +59,17 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	case *protocol.Resigned:
 		s.announcer.HandleResignation(m)
 	case *protocol.WantPermit:
-		if permit := s.permitGiver.Give(m); permit != nil {
+		if permit := s.permitGiver.Give(now, m); permit != nil {
 			s.host.Send(from, permit)
 		}
 	case *protocol.Permit:
 		if s.leadership != nil {
 			s.leadership.permits.Keep(from, m)
+		}
+	case *protocol.Raft:
+		s.Replica.Receive(now, from, m)
+		if s.leadership != nil {
+			s.leadership.permits.KeepEarly(from, m)
 		}
 
 	case *protocol.WantStatements:

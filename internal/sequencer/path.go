@@ -59,6 +59,7 @@ func (s *Sequencer) replicate() {
 	s.assistant.AdvanceChecks(s.now)
 	s.assistant.LearnCommits()
 	s.Replica.Flush(s.now)
+	s.permitGiver.Observe(s.now)
 	s.updateLeadership()
 }
 

@@ -94,7 +94,8 @@ func (s *Sequencer) Attach(replica *raftlog.Replica) {
 	s.offer = offer.NewMeter(replica, replica.Self)
 	s.load = load.NewMeter(network)
 
-	s.permitGiver = order.NewPermitGiver(replica)
+	s.permitGiver = order.NewPermitGiver(replica, s.book)
+	replica.Stamp = s.permitGiver.Stamp
 	s.announcer = order.NewAnnouncer(s.book, host, s.otherSequencers)
 	s.assistant = order.NewAssistant(s.keeper, host)
 	s.streams = deliver.NewStreams(replica, s.book, host.SendLegs, s.voucherKey.Tag)

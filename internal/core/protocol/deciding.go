@@ -39,6 +39,11 @@ type Resigned struct {
 type WantPermit struct {
 	Term  uint64 `pb:"1"`
 	Index uint64 `pb:"2"`
+	// Round gives back the early permits of all lower rounds, beyond Index. IsOpen asks for early permits in this round,
+	// and Echo is the Clock of the receiver's last Permit.
+	Round  uint64 `pb:"420"`
+	IsOpen bool   `pb:"421"`
+	Echo   uint64 `pb:"422"`
 }
 
 // Permit answers a WantPermit, and repeats its Term and Index. Earlier is at least the highest index that the sequencer
@@ -48,4 +53,5 @@ type Permit struct {
 	Index       uint64 `pb:"2"`
 	Earlier     uint64 `pb:"3"`
 	Incarnation uint64 `pb:"210"` // as in Raft
+	Clock       uint64 `pb:"420"` // the sender's time, in a unit that only the sender knows
 }

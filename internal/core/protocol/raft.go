@@ -52,6 +52,10 @@ type Raft struct {
 	Holders       []Holder `pb:"211"`
 	Succeeds      uint64   `pb:"212"`
 
+	// PermitIndex is a follower's early permit, which counts as a Permit in the round PermitRound; see WantPermit.
+	PermitRound uint64 `pb:"420"`
+	PermitIndex uint64 `pb:"421"`
+
 	Message []byte  `pb:"18"` // the encoded raft message; empty if only the fields above are sent
 	Entries []Entry `pb:"19"` // Message's entries, kept apart so that the sender's event loop need not copy them
 }

@@ -229,5 +229,8 @@ func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries
 	r.addHolders(p, envelope)
 	r.links.Stamp(r.now, p.Link, envelope)
 	r.judge.Stamp(p.Link, envelope)
+	if r.Stamp != nil {
+		r.Stamp(r.now, envelope)
+	}
 	r.host.Send(r.Members[to-1], envelope)
 }

@@ -97,6 +97,8 @@ type Config struct {
 	ApplyBytes uint64
 	// SendEnvelope, if it is set, sends the envelopes of a real node in place of its transport. It must not block.
 	SendEnvelope func(to string, envelope *protocol.Raft)
+	// Stamp, if it is set, adds the state machine's fields to each envelope.
+	Stamp func(now time.Time, envelope *protocol.Raft)
 	// Seed determines the incarnation and the random election delays. It must be different at every start.
 	Seed uint64
 	// Log receives the replica's log lines, and raft's.

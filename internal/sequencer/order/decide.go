@@ -19,9 +19,9 @@ import (
 // a disk may then stall for seconds. So a committed entry is held, and no replica decides the entry until the leader
 // has checked the time:
 //
-//   - If the entry's blocks can still be reached, the leader asks the replicas for a permit (permits.go), checks the
-//     time again, and decides the entry. The followers learn of that from the leader's next entry, and from a
-//     protocol.Decided.
+//   - If the entry's blocks can still be reached, and the leader has a permit (permits.go), it decides the entry. The
+//     permit usually comes with the commit; if not, the leader asks for one, and checks the time again. The followers
+//     learn of the decision from the leader's next entry, and from a protocol.Decided.
 //   - If not, the entry is late. The leader proposes an entry that places it anew: all held entries then take the
 //     windows of the new entry. The new entry may be late too, and is treated in the same way.
 //   - A new leader inherits the held entries of earlier leaders. Those that may have been decided and signed it must
@@ -107,6 +107,7 @@ func (d *Decider) Decide(now time.Time) {
 	if !d.opened {
 		d.openTerm(now)
 	}
+	d.permits.giveBackUnused(now)
 	for budget := DecidedBytesPerFlush; len(d.keeper.held) > 0; {
 		next := d.keeper.held[0]
 		if next.at.Index > d.confirmed {
@@ -149,10 +150,11 @@ func (d *Decider) confirmNext(now time.Time) {
 	case d.isLate(now, source):
 		d.proposer.adjustCommitMargin(now, source.proposal, true)
 		d.proposer.AllowForLinks()
+		d.permits.endRound(now)
 		d.placeAnew(now)
 	default:
 		if !d.permits.Cover(source.at.Index) {
-			d.permits.askFor(d.lastOnTime(now))
+			d.permits.want(now, d.lastOnTime(now))
 		}
 		if d.permits.Cover(source.at.Index) {
 			d.confirmIfChecked(now, source)
@@ -167,6 +169,9 @@ func (d *Decider) confirmIfChecked(now time.Time, source *heldEntry) {
 	case falseEntry == 0:
 		d.proposer.adjustCommitMargin(now, source.proposal, false)
 		d.confirmed = source.at.Index
+		if source.proposal.isQuick(now) { // The entries after it are younger still.
+			d.permits.openRound(now)
+		}
 	case d.proposer.MayPropose(now):
 		entry := d.proposer.newPlacingEntry(now)
 		entry.DropsFrames = true
@@ -191,7 +196,7 @@ func (d *Decider) lastOnTime(now time.Time) (index uint64) {
 // later block or become unhealthy, or one of its requests has since expired.
 func (d *Decider) isLate(now time.Time, source *heldEntry) bool {
 	hasRequests := source.DecidesRequests() || source.PlacesAnew
-	if !hasRequests || timing.Elapsed(source.proposal.at, now) <= timing.CommitAllowance+source.proposal.commitMargin {
+	if !hasRequests || source.proposal.isQuick(now) {
 		return false
 	}
 	for chain, proposed := range source.proposal.windows {
@@ -271,7 +276,7 @@ func (d *Decider) resolveInherited(now time.Time) {
 		// election timeout, in case resignations arrive that let it place the entries anew.
 	default:
 		last := mayBeDecided[len(mayBeDecided)-1].at.Index
-		d.permits.askFor(last)
+		d.permits.want(now, last)
 		if d.permits.Cover(last) {
 			d.confirmed = last
 			// The inherited promises are only now stamped with Book.ClockMs, so the next entry's ElapsedMs starts here.

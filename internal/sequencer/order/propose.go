@@ -81,6 +81,11 @@ type Proposal struct {
 	checks       []*intake.Check        // of the entry's frames
 }
 
+// isQuick reports whether the entry has so far taken no longer than its block windows allow for.
+func (p *Proposal) isQuick(now time.Time) bool {
+	return timing.Elapsed(p.at, now) <= timing.CommitAllowance+p.commitMargin
+}
+
 // MayPropose reports whether this replica leads, and may choose block windows. After a pause of its event loop, a
 // leader must first give the chains time to answer its pings; see LoopPause.
 func (p *Proposer) MayPropose(now time.Time) bool {

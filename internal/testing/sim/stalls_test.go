@@ -236,7 +236,7 @@ func plantLateLegs(s *sequencerNode) {
 func plantLowPermits(s *sequencerNode) {
 	s.filterMessage = func(message any) any {
 		if m, permits := message.(*protocol.Permit); permits {
-			return &protocol.Permit{Term: m.Term, Index: m.Index, Incarnation: m.Incarnation}
+			return &protocol.Permit{Term: m.Term, Index: m.Index, Incarnation: m.Incarnation, Clock: m.Clock}
 		}
 		return message
 	}
