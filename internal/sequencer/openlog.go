@@ -33,7 +33,10 @@ func (h *nodeHost) openLog(log epochs.Log) (*Sequencer, *storage.Files, error) {
 	logBytes := h.Net.Tuning.LogMiB << 20
 	began := time.Now()
 	s.keeper.Stopwatch = func() time.Duration { return time.Since(began) }
-	options := storage.Options{Streams: admission.Streams, LogBytes: logBytes}
+	options := storage.Options{
+		Streams: admission.Streams, LogBytes: logBytes,
+		Anchor: raftlog.AnchorPath(h.Node, log.ID()), CarryBytes: storage.MaxCarryBytes,
+	}
 	files, stored, err := storage.OpenFiles(disk.OS, epochs.LogDir(h.DataDir, log.Era), options)
 	if err != nil {
 		return nil, nil, err

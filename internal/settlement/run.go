@@ -49,7 +49,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	anchorFile.Stamp = anchor.StampOf(n.Net, n.Name)
 	logBytes := n.Net.Tuning.LogMiB << 20 / logRatio
-	options := storage.Options{LogBytes: logBytes, MaxSyncDelay: maxSyncDelay}
+	options := storage.Options{LogBytes: logBytes, MaxSyncDelay: maxSyncDelay, Anchor: raftlog.AnchorPath(n, n.Net.SettlementGroup)}
 	files, stored, isLogIncomplete, err := openLog(n.DataDir, options)
 	if err != nil {
 		return err

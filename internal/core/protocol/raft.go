@@ -56,6 +56,16 @@ type Raft struct {
 	PermitRound uint64 `pb:"420"`
 	PermitIndex uint64 `pb:"421"`
 
+	// These fields are from the sender's anchor; see raftlog.Trust. The release before keeps none, and leaves them zero.
+	Intact        bool   `pb:"440"` // the sender is Suspect, and has forgotten nothing
+	VouchesForEnd bool   `pb:"441"` // its anchor was neither lost nor disowned
+	Owed          Basis  `pb:"442"`
+	KnownCommit   Basis  `pb:"443"`
+	Writes        uint64 `pb:"444"` // how many writes of this process are durable
+	// HeardIncarnation and HeardWrites are the last that the sender has heard of a trusted process with the receiver's name.
+	HeardIncarnation uint64 `pb:"445"`
+	HeardWrites      uint64 `pb:"446"`
+
 	Message []byte  `pb:"18"` // the encoded raft message; empty if only the fields above are sent
 	Entries []Entry `pb:"19"` // Message's entries, kept apart so that the sender's event loop need not copy them
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/voting"
 )
 
 // checkpoints is the state of saving the replica's own checkpoints, and of fetching a peer's. At most one save or fetch
@@ -130,7 +131,7 @@ func (r *Replica) handleMsgSnap(m *pb.Message) {
 	r.processReady()
 	before := r.applied
 	m.Snapshot = r.store.SnapshotAt(f.at)
-	for _, m := range r.filterMessage(m, false) {
+	for _, m := range r.filterMessage(m, voting.Trusted) {
 		r.stepFiltered(m)
 	}
 	r.processReady()

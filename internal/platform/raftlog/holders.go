@@ -41,6 +41,7 @@ func (r *Replica) takeHolders(from uint64, envelope *protocol.Raft) bool {
 	for _, holder := range envelope.Holders {
 		r.noteHolder(holder)
 	}
+	r.checkOwnAnchor(envelope)
 	if envelope.Suspect || !r.IsReplaced(r.Members[from-1], envelope.Incarnation) {
 		return true
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/voting"
 )
 
 // maxNumber bounds the terms and indexes that a peer may name, so that counting on from them never overflows.
@@ -38,7 +39,7 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 		}
 		r.updatePeer(id, message)
 		if m := r.decode(id, message); m != nil {
-			r.step(m, message.Suspect)
+			r.step(m, standingOf(message.Suspect, message.Intact))
 		}
 		if !message.Leading {
 			r.expireLeader(id)
@@ -123,15 +124,15 @@ func (r *Replica) reaches(index uint64) bool {
 	return index <= r.store.Last()
 }
 
-// step handles a raft message, as far as the trust rules allow. suspect says whether the sender is suspect.
-func (r *Replica) step(m *pb.Message, suspect bool) {
+// step handles a raft message, as far as the trust rules allow. standing is the sender's.
+func (r *Replica) step(m *pb.Message, standing voting.Standing) {
 	if m.GetType() == pb.MsgApp && r.isBacklogged() {
 		return // The leader sends the entries again.
 	}
-	if r.yields(m, suspect) {
+	if r.yields(m, standing) {
 		return
 	}
-	for _, m := range r.filterMessage(m, suspect) {
+	for _, m := range r.filterMessage(m, standing) {
 		if m.GetType() == pb.MsgSnap && r.needsCheckpoint(m) {
 			r.handleMsgSnap(m)
 		} else {
@@ -227,6 +228,7 @@ func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries
 		Message: message, Entries: entries,
 	}
 	r.addHolders(p, envelope)
+	r.addAnchor(to, envelope)
 	r.links.Stamp(r.now, p.Link, envelope)
 	r.judge.Stamp(p.Link, envelope)
 	if r.Stamp != nil {

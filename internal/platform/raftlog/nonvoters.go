@@ -35,12 +35,12 @@ func (r *Replica) appendNonVoters(all []voting.Participant) []voting.Participant
 // be the only one left with entries of its term, so no leader may use the term again. A replica with an outdated
 // list cannot win, and keeps its term: it would refuse that peer a vote in a term that it has already reached.
 func (r *Replica) hearNonVoter(p *peer) {
-	if !r.isVoter(r.id) || r.Leader() != "" || !r.tooFewTrusted() || r.hasOutdatedList() {
+	if !r.isVoter(r.id) || r.Leader() != "" || !r.takeCensus().tooFewTrusted || r.hasOutdatedList() {
 		return
 	}
 	r.advanceTerm(p.term)
-	if r.tally.kind == pb.MsgVoteResp && r.tally.grants[r.id-1] != nil {
-		r.step(r.tally.grants[r.id-1], !r.trusted)
+	if r.tally.kind == pb.MsgVoteResp {
+		r.recountVotes()
 	}
 }
 
@@ -60,7 +60,7 @@ func (r *Replica) hasOutdatedList() bool {
 // missingVoter returns a voter that no election can do without, and that the configuration no longer has, or "". There is
 // one if every disk has gone back to before that voter's removal.
 func (r *Replica) missingVoter() (name string) {
-	if r.trusted || r.Leader() != "" || r.hasOutdatedList() {
+	if r.trusted || r.Leader() != "" || r.hasOutdatedList() || r.takeCensus().hasIntactMajority {
 		return ""
 	}
 	for _, other := range r.others {

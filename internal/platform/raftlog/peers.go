@@ -13,6 +13,7 @@ import (
 type peer struct {
 	incarnation uint64 // incarnation is 0 until the peer's first message arrives.
 	suspect     bool   // suspect stays set until the peer reports that it is trusted.
+	intact      bool   // intact stays set until the peer reports that it is not.
 
 	// These fields hold the status in the peer's latest envelope. An envelope (protocol.Raft) is the wrapper in which
 	// raft's messages travel, together with the status of the replica that sends them.
@@ -29,6 +30,9 @@ type peer struct {
 	holdersDigest  uint64 // holdersDigest stands for the holders that the peer knows.
 	succeeds       uint64 // succeeds is the holder of its own name among those.
 
+	hasAnchor, vouchesForEnd bool           // hasAnchor is false in the release before. vouchesForEnd is as in protocol.Raft.
+	owed, knownCommit        protocol.Basis // owed and knownCommit are as in the peer's Trust.
+
 	*leadership.Link
 
 	// These fields are used while this replica leads.
@@ -39,7 +43,7 @@ type peer struct {
 	// that the store had not yet received. That is safe: the index only decides whether a checkpoint may have covered
 	// the barrier, so a low index can at worst cause a second barrier.
 	barrier EntryID
-	// mayReplicateIn is the term in which the peer's barrier was committed, or in which the vote was unanimous. The
+	// mayReplicateIn is the term in which the peer's barrier was committed, or in which its vote counted. The
 	// leader of that term may replicate to the peer even while the peer is suspect.
 	mayReplicateIn uint64
 }
@@ -54,7 +58,7 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 		r.processReady() // Messages that were made for the old incarnation must not reach the new one.
 		*p.Link = leadership.Link{}
 		*p = peer{
-			Link: p.Link, incarnation: envelope.Incarnation, suspect: true,
+			Link: p.Link, incarnation: envelope.Incarnation, suspect: true, intact: true,
 			holdersDigest: envelope.HoldersDigest, succeeds: envelope.Succeeds,
 		}
 		r.tally = voteTally{}
@@ -64,6 +68,10 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 		}
 	}
 	p.suspect = p.suspect && envelope.Suspect
+	p.intact = p.intact && envelope.Intact
+	p.hasAnchor, p.vouchesForEnd, p.owed = envelope.Writes > 0, envelope.VouchesForEnd, envelope.Owed
+	p.knownCommit = p.knownCommit.Max(envelope.KnownCommit)
+	r.noteLife(id, envelope)
 	p.isFit, p.canLead = envelope.CanLead, envelope.CanLead && !envelope.NonVoter && r.isVoter(id)
 	p.listDigest, p.votesByOwnList = envelope.ListDigest, !envelope.NonVoter
 	p.holdersDigest, p.succeeds = envelope.HoldersDigest, envelope.Succeeds

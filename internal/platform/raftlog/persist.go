@@ -39,9 +39,13 @@ func (r *Replica) persist(m *pb.Message) {
 			r.barrierIndex = 0
 		}
 	}
+	if w.Base = r.lastEntry(); len(m.Entries) > 0 {
+		w.Base = r.store.EntryID(m.Entries[0].GetIndex() - 1)
+	}
 	r.store.Append(m.Entries)
 	r.obey(r.store.LastList())
 	r.findOwnBarrier(m.Entries)
+	r.noteAwaitedBarriers(m.Entries)
 	var responses, preVotes []addressed
 	for _, response := range m.Responses {
 		switch response.GetType() {
@@ -61,7 +65,7 @@ func (r *Replica) persist(m *pb.Message) {
 // write queues w at the host, and holds back responses until w and all earlier writes are durable. An empty w is not
 // queued, but its responses still wait for the earlier writes.
 func (r *Replica) write(w storage.Write, responses []addressed) {
-	changesDisk := w.HardState != nil || w.Reset > 0 || len(w.Entries) > 0
+	changesDisk := w.HardState != nil || w.Reset > 0 || len(w.Entries) > 0 || r.notedAt > r.notes.Life.Writes
 	if !changesDisk && len(r.writes) == 0 {
 		r.respond(responses)
 		return
@@ -72,6 +76,7 @@ func (r *Replica) write(w storage.Write, responses []addressed) {
 			pending.first = w.Entries[0].GetIndex()
 		}
 		r.writes = append(r.writes, pending)
+		w.Notes = r.nextNotes()
 		r.host.Write(w)
 	}
 	bytes := len(responses) * responseBytes
@@ -103,6 +108,7 @@ func (r *Replica) Synced(now time.Time, count int) {
 	r.now = now
 	done := r.writes[:count]
 	r.writes = r.writes[count:]
+	r.durableWrites += uint64(count)
 	if count > 0 {
 		r.links.NoteWrite(done[0].since, now)
 	}
@@ -133,7 +139,7 @@ func (r *Replica) respond(responses []addressed) {
 			r.timer.NoteVote(r.now, r.Members[response.GetTo()-1])
 		}
 		if response.GetTo() == r.id {
-			r.step(response.Message, !r.trusted)
+			r.step(response.Message, r.standing())
 			continue
 		}
 		r.send(response)

@@ -79,6 +79,8 @@ type Config struct {
 	// Founder makes the replica trusted from its start. It may be set only in a process that has run since before the
 	// log existed, and so cannot have forgotten any of it.
 	Founder bool
+	// KnownCommit is an entry that is known to be committed, from elsewhere than the anchor.
+	KnownCommit protocol.Basis
 	// ElectionTimeout is the least time that a follower goes without a message from the leader before it campaigns.
 	ElectionTimeout time.Duration
 	// TolerableDelay is how much a leader's links, disk and processors may add to a commit before it makes way for a
@@ -129,6 +131,7 @@ type Replica struct {
 
 	membership
 	trust
+	anchoring
 	timers
 	checkpoints
 
@@ -168,9 +171,12 @@ func New(now time.Time, c Config, stored storage.Stored, host Host, machine Stat
 	if r.store, continues, err = storage.Load(c.Members, stored); err != nil {
 		return nil, err
 	}
+	r.readAnchor(stored.Anchor)
+	first := storage.Write{Base: r.lastEntry()}
 	if !continues {
-		r.write(storage.Write{Reset: stored.Checkpoint.Index + 1}, nil)
+		first.Reset = stored.Checkpoint.Index + 1
 	}
+	r.write(first, nil)
 	config := raftConfig(r.id, r.store)
 	config.Applied = stored.Checkpoint.Index
 	config.MaxCommittedSizePerReady = cmp.Or(c.ApplyBytes, 128<<10)

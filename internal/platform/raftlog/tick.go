@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/leadership"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/voting"
 )
 
 // Reach and Timing are the parts of package leadership that a state machine sees.
@@ -87,7 +88,7 @@ func (r *Replica) tickLeader(s raft.BasicStatus, passed time.Duration, isHeartbe
 	var endsTerm bool
 	r.isCutOff, endsTerm = r.links.JudgeSilence(r.majoritySilence())
 	switch {
-	case endsTerm:
+	case endsTerm || r.missesFirstCommit() || r.needsIntactVoters():
 		r.stepDown()
 	case s.LeadTransferee == raft.None:
 		r.makeWay(r.judge.Rule(passed, r.couldSucceed))
@@ -118,8 +119,8 @@ func (r *Replica) tickFollower(s raft.BasicStatus) {
 	if s.Lead != raft.None && r.timer.IsLeaderSilent() {
 		_ = r.raft.ForgetLeader()
 	}
-	if all := r.allIncarnations(); s.Lead == raft.None && r.tooFewTrusted() && all != 0 {
-		r.timer.NoteAllPresent(all)
+	if c := r.takeCensus(); s.Lead == raft.None && c.tooFewTrusted && c.ticket != 0 {
+		r.timer.NoteAllPresent(c.ticket)
 	}
 	if r.unsyncedVotes > 0 {
 		r.timer.AwaitOwnDisk()
@@ -138,14 +139,19 @@ func (r *Replica) tickFollower(s raft.BasicStatus) {
 // disk. A campaign would then make that vote useless, and the next vote would be as slow, so on a slow disk no election
 // would ever end. A slow voter whom the others can do without holds nobody up.
 func (r *Replica) electionAwaitsDisks() bool {
-	needsAll := r.tooFewTrusted() || !r.trusted
+	c := r.takeCensus()
+	least := voting.Trusted
+	if c.tooFewTrusted && c.hasIntactMajority {
+		least = voting.Intact
+	}
+	needsAll := (c.tooFewTrusted && !c.hasIntactMajority) || r.standing() < least
 	someVoting := false
 	promptVoters := 1
 	for i := range r.peers {
 		id, p := uint64(i+1), &r.peers[i]
 		isLive := id != r.id && r.isVoter(id) && p.incarnation != 0 && p.Silence < r.links.Timeout()
 		someVoting = someVoting || (isLive && p.voting)
-		if isLive && !p.voting && !p.suspect {
+		if isLive && !p.voting && standingOf(p.suspect, p.intact) >= least {
 			promptVoters++
 		}
 	}
@@ -155,8 +161,8 @@ func (r *Replica) electionAwaitsDisks() bool {
 // yields reports whether m grants a pre-vote for a campaign that this replica has left to a rival. Two replicas that
 // campaign within one link's delay would grant each other's pre-votes, and then split the vote. But each gets the other's
 // request before the other's grant, so the one whose turn comes later can give up.
-func (r *Replica) yields(m *pb.Message, suspect bool) bool {
-	if m.GetType() == pb.MsgPreVote && m.GetTerm() > r.Term() && r.trusted && !suspect {
+func (r *Replica) yields(m *pb.Message, standing voting.Standing) bool {
+	if m.GetType() == pb.MsgPreVote && m.GetTerm() > r.Term() && r.trusted && standing == voting.Trusted {
 		last := r.lastEntry()
 		order := cmp.Or(cmp.Compare(m.GetLogTerm(), last.Term), cmp.Compare(m.GetIndex(), last.Index),
 			cmp.Compare(r.timer.Rank(r.Self), r.timer.Rank(r.Members[m.GetFrom()-1])))

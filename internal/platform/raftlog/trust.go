@@ -30,14 +30,16 @@ var errOtherHistory = errors.New("this disk holds a history that the other repli
 //     are committed already, and those above show that it holds the barrier. Once the committed barrier is on its disk,
 //     the replica is trusted.
 //
-// With too few trusted replicas, nothing can be committed. voting.Decide says when the votes of suspect replicas then count.
+// With too few trusted replicas, nothing can be committed. voting.Decide says when the votes of the others then count, and
+// anchor.go which of them are intact.
 type trust struct {
-	incarnation  uint64    // incarnation identifies this start of the replica, and is never 0.
-	trusted      bool      // trusted is set once the steps above are done, and is never cleared.
-	barrierIndex uint64    // barrierIndex is the index of this incarnation's barrier, or 0 if the log lacks it.
-	watermark    uint64    // watermark is described at Trust.Watermark.
-	peers        []peer    // peers is indexed by raft ID minus one, and includes this replica.
-	tally        voteTally // tally collects the votes of this replica's current campaign.
+	incarnation  uint64       // incarnation identifies this start of the replica, and is never 0.
+	trusted      bool         // trusted is set once the steps above are done, and is never cleared.
+	barrierIndex uint64       // barrierIndex is the index of this incarnation's barrier, or 0 if the log lacks it.
+	watermark    uint64       // watermark is described at Trust.Watermark.
+	peers        []peer       // peers is indexed by raft ID minus one, and includes this replica.
+	tally        voteTally    // tally collects the votes of this replica's current campaign.
+	firstCommit  *firstCommit // firstCommit is nil unless this replica has won unanimously, and has yet to commit.
 
 	holders   voting.Holders
 	heldSince protocol.Basis // heldSince is the barrier with which this process last took its name.
@@ -60,13 +62,23 @@ type Trust struct {
 	IsTrusted bool
 	Barrier   uint64
 
-	// TooFewTrusted says that so many voters are known to be suspect that only a unanimous election can succeed.
+	// IsIntact says that the replica is not trusted yet, and that its anchor shows that it has forgotten nothing.
+	// HasLostAnchor says that the anchor was missing, unreadable or disowned since the replica was last trusted.
+	IsIntact, HasLostAnchor bool
+	// KnownCommit is the last entry that the replica has known to be committed, in any process. Owed is the last that it may
+	// have acknowledged, if its log has since been found to lack that.
+	KnownCommit, Owed protocol.Basis
+
+	// TooFewTrusted says that the trusted voters cannot elect a leader by themselves.
 	TooFewTrusted bool
-	// DelayedByDoubt says that every replica has voted for this one, so that only Advice.LogInDoubt keeps it from winning.
-	// This replica then has the best log.
+	// HasIntactMajority says that most voters are heard, and are intact or trusted. Without that, an election needs all.
+	HasIntactMajority bool
+	// DelayedByDoubt says that such a majority, or every replica, has voted for this one, which so has the best of their
+	// logs. Only the Advice or an anchor keeps it from winning. HeldByAnchor names the replica with that anchor.
 	DelayedByDoubt bool
-	// Incarnations stands for the incarnations of all voters, and is 0 unless this replica is one of them and has heard
-	// from all lately. For as long as it stays the same, no voter has forgotten anything.
+	HeldByAnchor   string
+	// Incarnations stands for the incarnations of the voters that are heard. It is 0 unless this replica is one of them, and
+	// they could win. For as long as it stays the same, none of them has forgotten anything.
 	Incarnations uint64
 	// MissingVoter is a voter that no election can do without, and that the configuration no longer has, or "". There is
 	// one if every disk has gone back to before that voter's removal.
@@ -80,10 +92,13 @@ type Trust struct {
 
 // Trust returns the replica's present Trust.
 func (r *Replica) Trust() Trust {
+	c := r.takeCensus()
 	return Trust{
 		Incarnation: r.incarnation, IsTrusted: r.trusted, Barrier: r.barrierIndex,
-		TooFewTrusted: r.tooFewTrusted(), DelayedByDoubt: r.tally.delayed,
-		Incarnations: r.allIncarnations(), MissingVoter: r.missingVoter(),
+		IsIntact: r.standing() == voting.Intact, HasLostAnchor: r.notes.WasLost, KnownCommit: r.knownCommit(), Owed: r.notes.Owed,
+		TooFewTrusted: c.tooFewTrusted, HasIntactMajority: c.hasIntactMajority,
+		DelayedByDoubt: r.tally.delayed, HeldByAnchor: r.heldByAnchor(),
+		Incarnations: c.ticket, MissingVoter: r.missingVoter(),
 		Watermark: r.watermark,
 	}
 }
@@ -92,26 +107,29 @@ func (r *Replica) Trust() Trust {
 func (r *Replica) RaiseWatermark(to uint64) { r.watermark = max(r.watermark, to) }
 
 // filterMessage returns the messages that raft may see in place of m: none, m alone, or m with votes that were held
-// back. suspect says whether the sender of m is suspect.
-func (r *Replica) filterMessage(m *pb.Message, suspect bool) []*pb.Message {
+// back. standing is the sender's.
+func (r *Replica) filterMessage(m *pb.Message, standing voting.Standing) []*pb.Message {
 	term := r.Term()
 	kind := m.GetType()
 	requestsVote := kind == pb.MsgVote || kind == pb.MsgPreVote
 	extendsLog := kind == pb.MsgApp || kind == pb.MsgSnap
 	switch {
 	case isVote(m) && !m.GetReject():
-		return r.countVote(m, suspect)
-	case requestsVote && voting.MayHaveWon(standingOf(suspect), m.GetTerm(), term):
+		return r.countVote(m, standing)
+	case requestsVote && voting.MayHaveWon(standing, m.GetTerm(), term):
 		refusal := &pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: &r.id, To: m.From, Term: &term, Reject: new(true)}
 		r.send(r.address(refusal))
 		return nil
-	case requestsVote && suspect && r.hearsTrustedMajority():
+	case requestsVote && standing != voting.Trusted && r.hearsTrustedMajority():
 		// Those replicas hold every committed entry, and can elect one of themselves. The candidate's log may only look
 		// better, because it is from a history that they gave up.
 		return nil
 	case kind == pb.MsgAppResp || kind == pb.MsgHeartbeatResp:
 		if m.GetFrom() != r.id && !r.mayReplicate(r.peer(m.GetFrom()), term) {
 			return nil
+		}
+		if kind == pb.MsgAppResp && r.awaitsAllVoters() {
+			return r.holdAcknowledgement(m)
 		}
 	case extendsLog && m.GetTerm() >= term && r.contradictsApplied(m):
 		r.host.Fail(errOtherHistory)
@@ -189,13 +207,15 @@ func (r *Replica) findOwnBarrier(entries []*pb.Entry) {
 	}
 }
 
-// checkTrust makes the replica trusted once its barrier is both committed and on its own disk.
+// checkTrust makes the replica trusted once its barrier is both committed and on its own disk, and its anchor says so.
 func (r *Replica) checkTrust() {
-	if r.trusted || r.barrierIndex == 0 || r.advice.StateInDoubt {
-		return
+	if !r.trusted {
+		isCommitted := r.barrierIndex != 0 && r.raft.BasicStatus().GetCommit() >= r.barrierIndex
+		if !isCommitted || r.durableIndex() < r.barrierIndex || r.advice.StateInDoubt {
+			return
+		}
 	}
-	committed := r.raft.BasicStatus().GetCommit() >= r.barrierIndex
-	if committed && r.durableIndex() >= r.barrierIndex {
+	if r.clearAnchor(); !r.trusted && r.areNotesDurable() {
 		r.trusted = true
 		// The message speaks of the log on the disk. The entries may not be applied yet, so CaughtUp may still be
 		// false.

@@ -3,8 +3,10 @@ package raftlog
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/voting"
 )
 
@@ -14,36 +16,101 @@ import (
 type voteTally struct {
 	kind   pb.MessageType
 	term   uint64
-	grants []*pb.Message // grants is indexed by raft ID minus one, and is nil where no vote has arrived.
-	// delayed is set while the vote is unanimous, and does not count because the log is in doubt.
+	grants []grant // grants is indexed by raft ID minus one.
+	// delayed is set while the votes would do, and a doubt, a witness or an anchor keeps them from counting.
 	delayed bool
 }
 
-// tooFewTrusted reports whether so many voters are known to be suspect that only a unanimous election can succeed.
-func (r *Replica) tooFewTrusted() bool {
-	var buffer [maxReplicas]voting.Participant
-	return voting.TooFewTrusted(r.appendVoters(buffer[:0]))
+// A grant is a vote, with the voter as it stood then. The Message is nil if no vote has arrived.
+type grant struct {
+	*pb.Message
+	Voter
 }
 
-func standingOf(isSuspect bool) voting.Standing {
-	if isSuspect {
-		return voting.Suspect
-	}
-	return voting.Trusted
+// A Voter is a voter as this replica has last heard it.
+type Voter struct {
+	Name    string
+	IsHeard bool // IsHeard says that it has been heard lately.
+	// Standing is Trusted for one that has yet to be heard, since it is not known to be less.
+	Standing voting.Standing
+	// KnownCommit, Owed and HasLostAnchor are as in its Trust. A replica of the release before has lost its anchor.
+	KnownCommit, Owed protocol.Basis
+	HasLostAnchor     bool
 }
 
-// appendVoters appends the voters, as they stand in the present round of this replica's campaign. One that has yet to be
-// heard is not known to be suspect.
-func (r *Replica) appendVoters(all []voting.Participant) []voting.Participant {
+// Voters returns the voters of the last list in the log.
+func (r *Replica) Voters() (all []Voter) {
 	for _, id := range r.store.Members.Voters {
-		isSuspect := r.peer(id).suspect
-		if id == r.id {
-			isSuspect = !r.trusted
-		}
-		hasGranted := r.tally.grants != nil && r.tally.grants[id-1] != nil
-		all = append(all, voting.Participant{IsVoter: true, Standing: standingOf(isSuspect), Consents: hasGranted})
+		all = append(all, r.voter(id))
 	}
 	return all
+}
+
+func (r *Replica) voter(id uint64) Voter {
+	if id == r.id {
+		return Voter{r.Self, true, r.standing(), r.knownCommit(), r.notes.Owed, r.notes.WasLost || !r.hasAnchor}
+	}
+	p := r.peer(id)
+	return Voter{r.Members[id-1], r.isHeard(id), standingOf(p.suspect, p.intact), p.knownCommit, p.owed, !p.vouchesForEnd}
+}
+
+// isHeard reports whether a replica is this one, or has been heard lately.
+func (r *Replica) isHeard(id uint64) bool {
+	p := r.peer(id)
+	return id == r.id || (p.incarnation != 0 && !r.isLost(p.Silence))
+}
+
+// A census is what the voters that this replica hears could achieve.
+type census struct {
+	// tooFewTrusted says that the trusted voters cannot elect a leader by themselves.
+	tooFewTrusted bool
+	// hasIntactMajority says that most voters are heard, and are intact or trusted.
+	hasIntactMajority bool
+	// ticket is described at Trust.Incarnations.
+	ticket uint64
+}
+
+func (r *Replica) takeCensus() (c census) {
+	var heard, notSuspect, mayBeTrusted, trustedAndNotLost int
+	for _, id := range r.store.Members.Voters {
+		p := r.peer(id)
+		standing, incarnation := standingOf(p.suspect, p.intact), p.incarnation
+		if id == r.id {
+			standing, incarnation = r.standing(), r.incarnation
+		}
+		if r.isHeard(id) {
+			heard, c.ticket = heard+1, c.ticket^incarnation
+			notSuspect += countIf(standing != voting.Suspect)
+		}
+		mayBeTrusted += countIf(standing == voting.Trusted)
+		mayYetBeHeard := incarnation == 0 && p.Silence < r.ElectionTimeout
+		trustedAndNotLost += countIf(standing == voting.Trusted && (r.isHeard(id) || mayYetBeHeard))
+	}
+	majority := r.list.Majority()
+	c.hasIntactMajority = notSuspect >= majority
+	c.tooFewTrusted = mayBeTrusted < majority || (c.hasIntactMajority && trustedAndNotLost < majority)
+	couldWin := c.hasIntactMajority || heard == len(r.store.Members.Voters)
+	if c.ticket |= 1; !couldWin || !r.isVoter(r.id) || r.hasOutdatedList() {
+		c.ticket = 0
+	}
+	return c
+}
+
+// needsIntactVoters reports whether this leader can commit nothing more, although an intact majority could elect another.
+// An intact voter counts only for a leader that it has voted for.
+func (r *Replica) needsIntactVoters() bool {
+	counting, term := 0, r.Term()
+	for _, id := range r.store.Members.Voters {
+		counting += countIf(id == r.id || (r.isHeard(id) && r.mayReplicate(r.peer(id), term)))
+	}
+	return counting < r.list.Majority() && r.takeCensus().hasIntactMajority
+}
+
+func countIf(holds bool) int {
+	if holds {
+		return 1
+	}
+	return 0
 }
 
 // hearsTrustedMajority reports whether this replica is trusted, and forms a majority with the trusted peers that it
@@ -57,26 +124,6 @@ func (r *Replica) hearsTrustedMajority() bool {
 		}
 	}
 	return r.trusted && r.isVoter(r.id) && heard >= r.list.Majority()
-}
-
-// allIncarnations returns a number that stands for the incarnations of all voters, or 0 unless this replica is one of them
-// and has heard from all lately. For as long as it stays the same, no voter has forgotten anything.
-func (r *Replica) allIncarnations() uint64 {
-	if !r.isVoter(r.id) || r.hasOutdatedList() {
-		return 0
-	}
-	all := r.incarnation
-	for i := range r.peers {
-		p := &r.peers[i]
-		if id := uint64(i + 1); id == r.id || !r.isVoter(id) {
-			continue
-		}
-		if p.incarnation == 0 || r.isLost(p.Silence) {
-			return 0
-		}
-		all ^= p.incarnation
-	}
-	return all | 1
 }
 
 // advanceTerm raises the replica's term to at least term. A candidate gives up its campaign, and begins another.
@@ -94,33 +141,103 @@ func (r *Replica) advanceTerm(term uint64) {
 	r.stepRaft(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &r.id, To: &r.id, Term: &term})
 }
 
-// countVote records a granted vote, and returns the votes that raft may see now. A vote passes at once if both the
-// voter and this replica are trusted. Any other vote is held back until every voter has granted its vote.
-func (r *Replica) countVote(m *pb.Message, suspect bool) []*pb.Message {
-	tally := &r.tally
-	if tally.kind != m.GetType() || tally.term != m.GetTerm() {
-		*tally = voteTally{kind: m.GetType(), term: m.GetTerm(), grants: make([]*pb.Message, len(r.peers))}
+// election returns the present round of this replica's campaign. Witnesses speak only for the voters that the ticket
+// covers, so any other voter's grant counts only if it is trusted.
+func (r *Replica) election() voting.Election {
+	end := protocol.Basis(r.lastEntry())
+	e := voting.Election{Candidate: r.standing(), LogInDoubt: r.advice.LogInDoubt, Witnesses: slices.Clip(r.advice.Witnesses)}
+	for _, id := range r.store.Members.Voters {
+		now, then := r.voter(id), r.tally.grants[id-1]
+		p := voting.Participant{IsVoter: true, Standing: now.Standing}
+		if then.Message != nil && (now.IsHeard || then.Standing == voting.Trusted) {
+			p.Consents, p.Standing = true, min(now.Standing, then.Standing)
+			p.OwesMore, p.HasLostAnchor = end.Before(then.Owed), now.HasLostAnchor || then.HasLostAnchor
+		}
+		e.Participants = append(e.Participants, p)
 	}
-	tally.grants[m.GetFrom()-1] = m
-	own := standingOf(!r.trusted)
-	outcome := voting.Decide(voting.Election{
-		Candidate: own, Participants: r.appendNonVoters(r.appendVoters(nil)), LogInDoubt: r.advice.LogInDoubt,
-	})
+	e.Participants = r.appendNonVoters(e.Participants)
+	if r.knowsMore() != "" {
+		e.Witnesses = append(e.Witnesses, voting.Witness{Kind: voting.OwnNode, HasAnswered: true, KnowsMore: true})
+	}
+	c := r.takeCensus()
+	needsTicket := r.advice.Ticket != 0 || len(r.advice.Witnesses) > 0 || c.hasIntactMajority
+	e.LogInDoubt = e.LogInDoubt || (needsTicket && (c.ticket == 0 || c.ticket != r.advice.Ticket))
+	return e
+}
+
+// knowsMore returns a replica that knows of a committed entry which this log does not reach, or "".
+func (r *Replica) knowsMore() string {
+	end := protocol.Basis(r.lastEntry())
+	for i := range r.peers {
+		if v := r.voter(uint64(i + 1)); end.Before(v.KnownCommit) {
+			return v.Name
+		}
+	}
+	return ""
+}
+
+// heldByAnchor returns Trust.HeldByAnchor.
+func (r *Replica) heldByAnchor() string {
+	if !r.tally.delayed {
+		return ""
+	}
+	name := r.knowsMore()
+	if name == "" && !r.takeCensus().hasIntactMajority && voting.MayHaveLostCommit(r.election().Participants) {
+		end := protocol.Basis(r.lastEntry())
+		name = r.tally.grants[slices.IndexFunc(r.tally.grants, func(g grant) bool { return end.Before(g.Owed) })].Name
+	}
+	return name
+}
+
+// countVote records a granted vote, and returns the votes that raft may see now. A vote passes at once if both the
+// voter and this replica are trusted. Any other vote is held back until voting.Decide says that this replica has won.
+// standing is the voter's, as of its vote.
+func (r *Replica) countVote(m *pb.Message, standing voting.Standing) []*pb.Message {
+	tally, s := &r.tally, r.raft.BasicStatus()
+	isPreVote := m.GetType() == pb.MsgPreVoteResp && s.RaftState == raft.StatePreCandidate && m.GetTerm() == s.GetTerm()+1
+	isVote := m.GetType() == pb.MsgVoteResp && s.RaftState == raft.StateCandidate && m.GetTerm() == s.GetTerm()
+	if !isPreVote && !isVote {
+		tally.delayed = tally.delayed && (m.GetType() != tally.kind || m.GetTerm() != tally.term)
+		return nil // That round has ended.
+	}
+	if tally.kind != m.GetType() || tally.term != m.GetTerm() {
+		*tally = voteTally{kind: m.GetType(), term: m.GetTerm(), grants: make([]grant, len(r.peers))}
+	}
+	cast := grant{m, r.voter(m.GetFrom())}
+	cast.Standing = min(cast.Standing, standing)
+	tally.grants[m.GetFrom()-1] = cast
+	e := r.election()
+	outcome := voting.Decide(e)
 	tally.delayed = outcome == voting.HeldByDoubt
-	if outcome != voting.WonUnanimously { // Raft itself counts the votes of a trusted majority.
-		isSuspect := suspect || (m.GetFrom() != r.id && r.peer(m.GetFrom()).suspect)
-		if !voting.Counts(own, standingOf(isSuspect)) {
+	if outcome != voting.WonUnanimously && outcome != voting.WonByIntact { // Raft itself counts the votes of a trusted majority.
+		if !voting.Counts(e.Candidate, cast.Standing) {
 			return nil
 		}
 		return []*pb.Message{m}
 	}
-	granted := slices.DeleteFunc(slices.Clone(tally.grants), func(m *pb.Message) bool { return !r.isVoter(m.GetFrom()) })
-	if tally.kind == pb.MsgVoteResp {
-		for _, grant := range granted {
-			r.peer(grant.GetFrom()).mayReplicateIn = tally.term
+	var granted []*pb.Message
+	for i, id := range r.store.Members.Voters {
+		if p := e.Participants[i]; p.Consents && (p.Standing != voting.Suspect || outcome == voting.WonUnanimously) {
+			granted = append(granted, tally.grants[id-1].Message)
+			if isVote {
+				r.peer(id).mayReplicateIn = tally.term
+			}
 		}
 	}
+	if isVote && outcome == voting.WonUnanimously && r.hasAnchor {
+		r.awaitAllVoters(tally.term)
+	}
 	return granted
+}
+
+// recountVotes lets an election be won that has only waited for something other than a vote.
+func (r *Replica) recountVotes() {
+	if r.tally.grants == nil {
+		return
+	}
+	if own := r.tally.grants[r.id-1]; own.Message != nil {
+		r.step(own.Message, own.Standing)
+	}
 }
 
 // isVote reports whether m grants or refuses a vote or a pre-vote.

@@ -52,6 +52,11 @@ type Options struct {
 	// OnLoss is optional. OpenFiles calls it if there is no log, or if synced entries have been lost, before it removes
 	// the traces of that. It makes the log keep an index, which costs a small write after each fsync.
 	OnLoss func() error
+	// Anchor is the path of the replica's Anchor, which must lie outside the directory. Without one, it is never intact.
+	Anchor string
+	// CarryBytes is the most that the anchor holds of a group of entries, up to MaxCarryBytes. Such a group is written twice,
+	// and its two fsyncs run side by side. For a larger group they run in series.
+	CarryBytes int
 }
 
 // Files are a replica's log, hard state and checkpoints on a disk. Write runs on one goroutine, and Save, Receive and
@@ -61,6 +66,7 @@ type Files struct {
 	dir     string
 	options Options
 	log     *disk.Log
+	anchor  *anchorFile              // anchor is nil if Options.Anchor is empty.
 	own     atomic.Pointer[stateDir] // own holds the replica's own checkpoints.
 	fetched atomic.Pointer[stateDir] // fetched is a peer's checkpoint that is not yet adopted, or nil.
 	closed  chan struct{}            // closed is closed by Close.
@@ -129,12 +135,27 @@ func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stor
 	err = disk.ReadFileOn(fsys, filepath.Join(dir, hardStateFile), func(in *bufio.Reader) error {
 		return binary.Read(in, binary.BigEndian, &stored.HardState)
 	})
-	if err == nil { // A process that died may have left the hard state unsynced.
-		return f, stored, f.write(Write{HardState: &stored.HardState})
+	// A missing or damaged hard state is tolerated: the anchor has it too, and without one the replica is suspect.
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrCorrupt) {
+		return nil, stored, err
 	}
-	// A missing or damaged hard state is tolerated, since the replica starts as suspect anyway.
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
-		err = nil
+	redo := Write{HardState: &stored.HardState} // A process that died may have left it unsynced.
+	if options.Anchor != "" {
+		if f.anchor, err = openAnchor(fsys, options.Anchor, dir); err != nil {
+			return nil, stored, err
+		}
+		stored.Anchor = new(f.anchor.last.Anchor)
+		if redo, err = stored.Anchor.Redo(stored); err != nil {
+			return nil, stored, err
+		}
+	}
+	if stored.HardState = *redo.HardState; stored.HardState == (HardState{}) {
+		redo.HardState = nil
+	}
+	err = f.writeLog([]Write{redo})
+	stored.Next = f.log.Next()
+	if f.anchor != nil {
+		f.anchor.last.Anchor.HardState = stored.HardState
 	}
 	return f, stored, err
 }
@@ -216,6 +237,9 @@ func (f *Files) Close() error {
 	close(f.closed)
 	f.writers.Wait()
 	err := errors.Join(f.log.Close(), f.own.Load().close())
+	if f.anchor != nil {
+		err = errors.Join(err, f.anchor.file.Close())
+	}
 	if f.fetched.Load() != nil {
 		err = errors.Join(err, f.Discard())
 	}
@@ -257,8 +281,16 @@ func (f *Files) entry(index uint64) (term uint64, data []byte, err error) {
 	return binary.BigEndian.Uint64(record), record[termBytes:], nil
 }
 
-// Write carries out writes in order, and makes them durable.
+// Write carries out writes in order, and makes them durable, in the anchor too.
 func (f *Files) Write(writes []Write) error {
+	if f.anchor == nil {
+		return f.writeLog(writes)
+	}
+	plan := f.anchor.last.Anchor.Plan(writes, f.options.CarryBytes)
+	return f.anchor.follow(plan, func() error { return f.writeLog(writes) })
+}
+
+func (f *Files) writeLog(writes []Write) error {
 	for _, w := range writes {
 		if err := f.write(w); err != nil {
 			return err

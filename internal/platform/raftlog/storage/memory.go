@@ -49,10 +49,8 @@ func Load(founders []string, stored Stored) (s *Memory, continues bool, err erro
 	}
 	c := stored.Checkpoint
 	s.Reset(c)
-	continues = stored.First == c.Index+1
-	holdsCheckpoint := stored.First > 0 && stored.First <= c.Index && c.Index < stored.Next
-	if holdsCheckpoint && read(c.Index).GetTerm() == c.Term {
-		continues = true
+	continues, err = stored.continues()
+	if continues && stored.First <= c.Index {
 		// The term of the entry before the first stored one is unknown, so the first stored one cannot be sent.
 		s.DiskFirst = stored.First + 1
 		s.terms = nil

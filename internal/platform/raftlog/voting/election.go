@@ -77,13 +77,13 @@ func Decide(e Election) Outcome {
 		return e.Candidate >= least && isMajority(e.Participants, counts)
 	}
 	switch {
-	case isUnanimous && !TooFewTrusted(e.Participants):
-		return WonUnanimously
 	case hasMajority(Trusted):
 		return WonByTrusted
+	case isUnanimous && !TooFewTrusted(e.Participants):
+		return WonUnanimously
 	case hasMajority(Intact) && !e.LogInDoubt && mostAgree(e.Witnesses):
 		return WonByIntact
-	case isUnanimous && !e.LogInDoubt && allAgree(e.Witnesses) && !mayHaveLostCommit(e.Participants):
+	case isUnanimous && !e.LogInDoubt && allAgree(e.Witnesses) && !MayHaveLostCommit(e.Participants):
 		return WonUnanimously
 	case isUnanimous || hasMajority(Intact):
 		return HeldByDoubt
@@ -91,9 +91,9 @@ func Decide(e Election) Outcome {
 	return Open
 }
 
-// mayHaveLostCommit reports whether an entry that an anchor names, and that the candidate lacks, may have been on most
+// MayHaveLostCommit reports whether an entry that an anchor names, and that the candidate lacks, may have been on most
 // disks.
-func mayHaveLostCommit(all []Participant) bool {
+func MayHaveLostCommit(all []Participant) bool {
 	owesMore := func(p Participant) bool { return p.IsVoter && p.OwesMore }
 	return slices.ContainsFunc(all, owesMore) && isMajority(all, func(p Participant) bool { return p.OwesMore || p.HasLostAnchor })
 }

@@ -24,7 +24,7 @@ const MaxNames = 128
 //     takes the name from no later one.
 //   - A suspect process that has lost the name needs another barrier, since its rival may have acknowledged more.
 //
-// Holders is on no disk, because a unanimous election gives every name anew.
+// Each replica keeps its Holders in its anchor, so that a replaced machine cannot be Intact; see Disowns.
 type Holders struct {
 	list   []protocol.Holder // list is replaced and never changed, since envelopes share it.
 	digest uint64

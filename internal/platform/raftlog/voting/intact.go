@@ -3,7 +3,7 @@ package voting
 import "github.com/keelhaul/keelhaul/internal/core/protocol"
 
 // This file has the rules by which a replica comes to be Intact. Package model/restart checks them, and
-// journal/intact-majority.md has the design. Running replicas keep no such anchor yet, and so are never Intact.
+// journal/intact-majority.md has the design.
 
 // An Anchor is what a replica's anchor says of its log at a start. The anchor lies outside the data directory, and is never
 // restored. It is written beside each write of the log, and carries that write's entries. No vote or acknowledgement
@@ -35,9 +35,9 @@ func (a Anchor) Standing(logEnd protocol.Basis) Standing {
 
 // A Life is one process that has run on an anchor.
 type Life struct {
-	Incarnation uint64
+	Incarnation uint64 `pb:"1"`
 	// Writes counts the process's writes of the anchor that were durable.
-	Writes uint64
+	Writes uint64 `pb:"2"`
 }
 
 // Disowns reports whether a peer's memory shows that an anchor is not the newest under its name. That is so on the machine

@@ -1,0 +1,135 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/keelhaul/keelhaul/internal/core/protobuf"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+)
+
+// An anchor's file has two slots, which are written in turn, so that a torn write leaves the one before it. A slot holds a
+// CRC-32C, a length, and an encoded slot. Only the pages that it uses are written, so the file takes little space, and once
+// a page has been used, writing it changes no metadata.
+const (
+	slotBytes       = 512 << 10
+	slotHeaderBytes = 8
+	pageBytes       = 4 << 10
+	// MaxCarryBytes is the most that Options.CarryBytes may be. The rest of a slot suffices for Notes with all names.
+	MaxCarryBytes = slotBytes - 64<<10
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A slot is one write of an Anchor. The valid slot with the higher Serial counts, and an even Serial lies first.
+type slot struct {
+	Serial  uint64           `pb:"1"`
+	Anchor  Anchor           `pb:"2"`
+	Entries []protocol.Entry `pb:"3"`
+}
+
+// An anchorFile is the open file of an Anchor.
+type anchorFile struct {
+	file   disk.File
+	last   slot
+	buffer []byte
+}
+
+// openAnchor opens or creates an anchor's file, and makes what it has read durable.
+func openAnchor(fsys disk.FS, path, dataDir string) (*anchorFile, error) {
+	if inside, err := filepath.Rel(dataDir, path); err == nil && filepath.IsLocal(inside) {
+		return nil, fmt.Errorf("the anchor would go back with %s; set --anchors to a directory outside it", dataDir)
+	}
+	a := &anchorFile{last: slot{Anchor: Anchor{IsLost: true}}}
+	err := disk.MakeDir(fsys, filepath.Dir(path))
+	if err == nil {
+		a.file, err = fsys.OpenFile(path, os.O_RDWR|os.O_CREATE)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w; set --anchors to a writable directory that is never backed up", err)
+	}
+	err = errors.Join(fsys.SyncDir(filepath.Dir(path)), a.read(0), a.read(slotBytes))
+	if err == nil && !a.last.Anchor.IsLost { // A process that died may have left it unsynced, and the next write takes the other.
+		err = a.store()
+	}
+	if err != nil {
+		return nil, errors.Join(err, a.file.Close())
+	}
+	return a, nil
+}
+
+// read takes the slot at an offset, if it is valid, and the latest so far.
+func (a *anchorFile) read(offset int64) error {
+	stored := make([]byte, slotBytes)
+	if _, err := a.file.ReadAt(stored, offset); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	end := slotHeaderBytes + int(binary.BigEndian.Uint32(stored[4:]))
+	if end > slotBytes || binary.BigEndian.Uint32(stored) != crc32.Checksum(stored[4:end], castagnoli) {
+		return nil
+	}
+	var s slot
+	if protobuf.Decode(stored[slotHeaderBytes:end], &s) != nil || s.Serial <= a.last.Serial {
+		return nil
+	}
+	for i, e := range s.Entries {
+		index := s.Anchor.Base.Index + 1 + uint64(i)
+		s.Anchor.Carried = append(s.Anchor.Carried, &pb.Entry{Index: &index, Term: &e.Term, Data: e.Data})
+	}
+	a.last = s
+	return nil
+}
+
+// write durably replaces the anchor.
+func (a *anchorFile) write(anchor Anchor) error {
+	a.last = slot{Serial: a.last.Serial + 1, Anchor: anchor, Entries: a.last.Entries[:0]}
+	for _, e := range anchor.Carried {
+		a.last.Entries = append(a.last.Entries, protocol.Entry{Term: e.GetTerm(), Data: e.Data})
+	}
+	return a.store()
+}
+
+// store makes the last slot durable.
+func (a *anchorFile) store() error {
+	b := protobuf.Append(append(a.buffer[:0], make([]byte, slotHeaderBytes)...), &a.last)
+	if len(b) > slotBytes {
+		return fmt.Errorf("an anchor of %d bytes does not fit in %s", len(b), a.file.Name())
+	}
+	binary.BigEndian.PutUint32(b[4:], uint32(len(b)-slotHeaderBytes))
+	binary.BigEndian.PutUint32(b, crc32.Checksum(b[4:], castagnoli))
+	a.buffer = append(b, make([]byte, -len(b)&(pageBytes-1))...) // Linux might have to read a page that is written in part.
+	if _, err := a.file.WriteAt(a.buffer, int64(a.last.Serial%2)*slotBytes); err != nil {
+		return err
+	}
+	return a.file.Sync()
+}
+
+// follow makes a group of writes durable in the anchor, and through writeLog in the log.
+func (a *anchorFile) follow(p AnchorPlan, writeLog func() error) (err error) {
+	if p.Lowered != nil {
+		if err := a.write(*p.Lowered); err != nil {
+			return err
+		}
+	}
+	if p.FollowsLog {
+		if err = writeLog(); err == nil {
+			err = a.write(p.Next)
+		}
+	} else {
+		anchored := make(chan error, 1)
+		go func() { anchored <- a.write(p.Next) }()
+		err = errors.Join(writeLog(), <-anchored)
+	}
+	if err == nil && p.Repeats {
+		err = a.write(p.Next)
+	}
+	return err
+}
