@@ -51,10 +51,9 @@ var (
 	// guards watch a sequencer from beside the path.
 	guards = inSequencer("witnesses", "offer")
 
-	// logParts are the packages on which a replica of package raftlog stands.
+	// logStorage and logRules are the packages on which a replica of package raftlog stands.
 	logStorage = set{"internal/platform/raftlog/storage"}
 	logRules   = set{"internal/platform/raftlog/voting", "internal/platform/raftlog/leadership"}
-	logParts   = slices.Concat(logStorage, logRules)
 
 	// The public packages must build on every operating system, so they may import only these internal packages.
 	portable = set{
@@ -241,14 +240,19 @@ var rules = []rule{
 		example: [2]string{"internal/core/protocol", "internal/platform/config"},
 	},
 	{
-		name:     "the parts of the replicated log import neither the replica nor each other",
-		packages: logParts, forbidden: set{"internal/platform/raftlog/..."},
+		name:     "the rules of the replicated log import no other part of it",
+		packages: logRules, forbidden: set{"internal/platform/raftlog/..."},
 		example: [2]string{"internal/platform/raftlog/voting", "internal/platform/raftlog/leadership"},
 	},
 	{
 		name:     "the rules of voting and of leadership know no raft, do no I/O and read no clock",
 		packages: logRules, forbidden: slices.Concat(inputAndOutput, set{"go.etcd.io/..."}),
 		example: [2]string{"internal/platform/raftlog/leadership", "go.etcd.io/raft/v3"},
+	},
+	{
+		name:     "the storage of the replicated log imports no other part of it but the rules of voting",
+		packages: logStorage, forbidden: set{"internal/platform/raftlog/..."}, except: set{"internal/platform/raftlog/voting"},
+		example: [2]string{"internal/platform/raftlog/storage", "internal/platform/raftlog/leadership"},
 	},
 	{
 		name:     "the storage of the replicated log talks to no peer",

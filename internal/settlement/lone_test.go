@@ -32,7 +32,7 @@ func TestANewMemberThatListsOnlyItselfFoundsARecordOnlyIfAnotherNodeAgrees(t *te
 	defer c.stop("settlement-1")
 
 	hasPublished := func() bool {
-		anchors, _ := os.ReadDir(c.path("anchors"))
+		anchors, _ := filepath.Glob(c.path("anchors/*.anchor"))
 		return len(anchors) > 0
 	}
 	if time.Sleep(4 * electionTimeout); hasPublished() { // The witnesses so far list three members.

@@ -28,6 +28,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/archive"
@@ -336,6 +337,7 @@ func TestAMemberOfALostHistoryIsNeverTrusted(t *testing.T) {
 	n, err := node.Open(c.Dir, "settlement-3", filepath.Join(earlier, "settlement-3"), config.Settlement)
 	must(t, err)
 	n.AnchorDir = filepath.Join(earlier, "anchors")
+	must(t, os.Remove(raftlog.AnchorPath(n, 0))) // It could stop the others first.
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	must(t, err)
 	defer logFile.Close()
@@ -364,6 +366,7 @@ func TestAMemberWhoseRecordDiffersFromTheLeadersStops(t *testing.T) {
 	n, err := node.Open(c.Dir, "settlement-3", filepath.Join(earlier, "settlement-3"), config.Settlement)
 	must(t, err)
 	n.AnchorDir = filepath.Join(earlier, "anchors")
+	must(t, os.Remove(raftlog.AnchorPath(n, 0))) // It could stop the others first.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	if err := Run(ctx, n); !errors.Is(err, verdictstore.ErrFork) {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -157,7 +157,7 @@ func TestMembersOnNewMachinesFoundNoSecondRecordBesideASequencerThatKnowsTheFirs
 	c.start(everyone...)
 	time.Sleep(7 * electionTimeout)
 	c.stop(everyone...)
-	if anchors, _ := os.ReadDir(c.path("anchors")); len(anchors) > 0 {
+	if anchors, _ := filepath.Glob(c.path("anchors/*.anchor")); len(anchors) > 0 {
 		t.Fatal("the members have made a block")
 	}
 	c.data = old

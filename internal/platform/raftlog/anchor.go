@@ -192,6 +192,26 @@ func (r *Replica) checkOwnAnchor(envelope *protocol.Raft) {
 	r.isIntact = false
 }
 
+// Contradicts reports whether an entry that some node knows to be committed is of another history than this replica's.
+func (r *Replica) Contradicts(known protocol.Basis) bool {
+	return known.Index > 0 && voting.Contradicts(known, protocol.Basis(r.applied), func(index uint64) uint64 {
+		if term := r.store.EntryID(index).Term; term > 0 {
+			return term
+		}
+		return min(known.Term, r.store.FirstKnownTerm()) // The entry is older than any that this process has had.
+	})
+}
+
+// objector returns Trust.Objector.
+func (r *Replica) objector() string {
+	for i := range r.peers {
+		if v := r.voter(uint64(i + 1)); r.trusted && uint64(i+1) != r.id && r.Contradicts(v.KnownCommit) {
+			return v.Name
+		}
+	}
+	return ""
+}
+
 // Anchored returns the last entry of this log that some replica's anchor is known to have. The release before keeps no such
 // anchor. Once no replica runs it, most anchors have every entry that is committed.
 func (r *Replica) Anchored() EntryID {

@@ -83,6 +83,8 @@ type Trust struct {
 	// MissingVoter is a voter that no election can do without, and that the configuration no longer has, or "". There is
 	// one if every disk has gone back to before that voter's removal.
 	MissingVoter string
+	// Objector is a peer whose KnownCommit Contradicts the log of this trusted replica, or "".
+	Objector string
 
 	// Watermark is the highest number that any replica is known to have given to RaiseWatermark. Every envelope carries
 	// the number, so a restarted replica has the leader's before it is trusted. The number is on no disk, and is
@@ -98,7 +100,7 @@ func (r *Replica) Trust() Trust {
 		IsIntact: r.standing() == voting.Intact, HasLostAnchor: r.notes.WasLost, KnownCommit: r.knownCommit(), Owed: r.notes.Owed,
 		TooFewTrusted: c.tooFewTrusted, HasIntactMajority: c.hasIntactMajority,
 		DelayedByDoubt: r.tally.delayed, HeldByAnchor: r.heldByAnchor(),
-		Incarnations: c.ticket, MissingVoter: r.missingVoter(),
+		Incarnations: c.ticket, MissingVoter: r.missingVoter(), Objector: r.objector(),
 		Watermark: r.watermark,
 	}
 }

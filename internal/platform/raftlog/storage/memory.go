@@ -92,6 +92,9 @@ func (s *Memory) EntryID(index uint64) EntryID {
 	return EntryID{Index: index, Term: s.terms[after-1].Term}
 }
 
+// FirstKnownTerm returns the earliest term that EntryID knows. No entry before those has a later one.
+func (s *Memory) FirstKnownTerm() uint64 { return s.terms[0].Term }
+
 // Holds reports whether the log has the entry with that index and term, and therefore the same history before it.
 func (s *Memory) Holds(p EntryID) bool { return p.Term > 0 && s.EntryID(p.Index) == p }
 
