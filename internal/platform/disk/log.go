@@ -74,8 +74,8 @@ type Options struct {
 	// OnLoss is optional, for a log without KeepHoles. Open calls it before it drops records that had been synced, which
 	// no crash makes necessary.
 	OnLoss func() error
-	// Spread stretches each round of writeback to about this duration. It delays Sync, so set it only for a log that
-	// several nodes append to at the same moment, whose writes would otherwise arrive as one burst.
+	// Spread replaces defaultSpread, and stretches a Sync to half of it. So set it only for a log that several nodes
+	// append much to at the same moment, whose writes would otherwise arrive as one burst.
 	Spread time.Duration
 	// MaxSyncDelay is the longest that one round of writeback backs off while the device is slow. The default is 2.5 s.
 	MaxSyncDelay time.Duration
@@ -104,6 +104,7 @@ type Log struct {
 	reading  sync.RWMutex  // reading keeps a record in its file during a read. It never blocks Append.
 	flushing sync.Mutex    // flushing admits one writeback or Sync at a time.
 	dirty    chan struct{} // dirty wakes backgroundLoop.
+	closed   chan struct{} // closed ends its pauses.
 
 	// These fields are guarded by flushing.
 	pacer         pacer
@@ -353,6 +354,7 @@ func (l *Log) Reset(first uint64) error {
 // Close closes the files, without syncing them. No change to the log may be in progress, or follow.
 func (l *Log) Close() error {
 	close(l.dirty)
+	close(l.closed)
 	l.flushing.Lock()
 	defer l.flushing.Unlock()
 	l.writeBackErr = fs.ErrClosed // This stops a round of writeback that may still be waiting.

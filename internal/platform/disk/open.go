@@ -24,6 +24,7 @@ func Open(dir string, options Options) (*Log, error) {
 		options:  options,
 		recycled: recycledFiles{fsys: fsys, dir: dir, maxFileBytes: options.SegmentBytes*3/2 + overhangBytes},
 		dirty:    make(chan struct{}, 1),
+		closed:   make(chan struct{}),
 		pacer:    pacer{fsys: fsys},
 	}
 	if !options.ReadOnly {

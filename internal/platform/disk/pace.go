@@ -9,13 +9,17 @@ const (
 	pieceBytes    = 256 << 10
 	pieceInterval = 2 * time.Millisecond
 
+	// defaultSpread is how long a log takes for the pieces that no Sync waits for. It is about the time between two
+	// batches of a chain's feed.
+	defaultSpread = 80 * time.Millisecond
+
 	// slowPiece is the duration above which a piece shows that the device is busy. It is several times what a piece
 	// takes if nothing is queued in front of it.
 	slowPiece = 4 * time.Millisecond
 	// maxBackoff bounds the backoff, so that a writer soon notices when the device is fast again.
 	maxBackoff = 250 * time.Millisecond
-	// defaultMaxSyncDelay is the most that backing off adds to one file, or to one round of a log's writeback. A Sync
-	// waits for at most three rounds, which is half of the 15 s within which a chain's blocks must reach settlement.
+	// defaultMaxSyncDelay is the most that backing off adds to one file, or to one Sync of a log. A Sync may also
+	// wait for an earlier one. Together that is well within the 15 s in which a chain's blocks must reach settlement.
 	defaultMaxSyncDelay = 2500 * time.Millisecond
 	// maxBacklog is how many bytes of a log may wait for the device. A log with a larger backlog does not pause between its
 	// pieces, because such a log is usually being copied from another node, and the network lacks a node until the copy

@@ -2,6 +2,8 @@ package disk
 
 import (
 	"cmp"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -16,12 +18,33 @@ func (l *Log) backgroundLoop() {
 			l.cacheAhead()
 			continue
 		}
+		l.spreadWriteBack()
 		l.flushing.Lock()
-		l.pacedWriteBack(l.options.Spread)
 		if !l.options.KeepCached {
 			l.uncacheOne()
 		}
 		l.flushing.Unlock()
+	}
+}
+
+// spreadWriteBack writes the waiting pieces at random moments, within about Options.Spread. Several nodes get the same
+// data at the same time, and their pieces would otherwise queue up in front of one fsync. A Sync waits for no pause.
+func (l *Log) spreadWriteBack() {
+	spread := cmp.Or(l.options.Spread, defaultSpread)
+	for most := 0; ; {
+		l.flushing.Lock()
+		waiting := l.pacedWriteBack(0, min(most, 1))
+		l.flushing.Unlock()
+		if waiting == 0 {
+			return
+		}
+		if most = max(most, waiting); waiting*pieceBytes < maxBacklog/2 {
+			select {
+			case <-time.After(rand.N(2*spread/time.Duration(most+1) + 1)):
+			case <-l.closed:
+				return
+			}
+		}
 	}
 }
 
@@ -30,7 +53,7 @@ func (l *Log) Sync() error {
 	l.flushing.Lock()
 	defer l.flushing.Unlock()
 	if !l.options.Urgent {
-		l.pacedWriteBack(l.options.Spread / 2)
+		l.pacedWriteBack(l.options.Spread/2, math.MaxInt)
 	}
 	if l.writeBackErr != nil {
 		return l.writeBackErr
@@ -76,25 +99,31 @@ func (l *Log) unsynced() (list []unsyncedSegment) {
 	return list
 }
 
-// pacedWriteBack does one round of writeback, stretched over about spread. It writes all the complete pieces that are
-// waiting, so that neither Sync nor the kernel later has a burst to write. The caller holds l.flushing.
-func (l *Log) pacedWriteBack(spread time.Duration) {
+// pacedWriteBack writes up to limit of the complete pieces that are waiting, at a pace at which all would take about spread,
+// so that neither Sync nor the kernel later has a burst to write. It returns how many remain, or 0 after an error. The
+// caller holds l.flushing.
+func (l *Log) pacedWriteBack(spread time.Duration, limit int) (waiting int) {
 	list := l.unsynced()
-	pieces := time.Duration(1) // The count starts at 1, since it is used as a divisor.
 	for _, u := range list {
-		pieces += time.Duration((u.upTo - u.written) / pieceBytes)
+		waiting += int((u.upTo - u.written) / pieceBytes)
 	}
+	pieces := time.Duration(waiting + 1) // It is used as a divisor.
 	interval := max(pieceInterval, spread/pieces)
 	maxDelay := l.options.MaxSyncDelay / pieces
 	backlogStart := l.appended.Load() - int64(pieces)*pieceBytes
 	for _, u := range list {
-		for ; l.writeBackErr == nil && u.written+pieceBytes <= u.upTo; u.written += pieceBytes {
+		for ; l.writeBackErr == nil && limit > 0 && u.written+pieceBytes <= u.upTo; u.written += pieceBytes {
 			if l.appended.Load()-backlogStart > maxBacklog {
 				interval, maxDelay = spread/pieces, 0
 			}
 			_, l.writeBackErr = l.pacer.writeBack(u.file, u.written, interval, maxDelay)
+			waiting, limit = waiting-1, limit-1
 		}
 	}
+	if l.writeBackErr != nil {
+		return 0
+	}
+	return waiting
 }
 
 // cacheAhead brings the pages for the next records into the page cache, so that Append need not wait for memory. On a
