@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"slices"
@@ -136,11 +137,12 @@ func (r *Reach) advance(leg *promise.Leg) {
 }
 
 // Hash returns the leaf's node. It is no Keccak hash, so no inner node of the tree can pass for a leaf.
-func (l *Leaf) Hash() (hash common.Hash) {
-	h := sha256.New()
-	_ = rlp.Encode(h, l) // Plain data always encodes, and a hash takes every write.
-	h.Sum(hash[:0])
-	return hash
+func (l *Leaf) Hash() common.Hash { return l.hashWith(new(bytes.Buffer)) }
+
+func (l *Leaf) hashWith(scratch *bytes.Buffer) common.Hash {
+	scratch.Reset()
+	_ = rlp.Encode(scratch, l) // Plain data always encodes, and a buffer takes every write.
+	return sha256.Sum256(scratch.Bytes())
 }
 
 // Root returns the node to which the excerpt's path leads.
@@ -191,8 +193,9 @@ func (b *Block) leaves(before []Reach) []Leaf {
 
 func treeOf(leaves []Leaf) promise.Tree {
 	hashes := make([]common.Hash, len(leaves))
+	var scratch bytes.Buffer
 	for i := range leaves {
-		hashes[i] = leaves[i].Hash()
+		hashes[i] = leaves[i].hashWith(&scratch)
 	}
 	return promise.NewTree(hashes)
 }

@@ -8,12 +8,9 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
-
-	"github.com/keelhaul/keelhaul/promise"
 )
 
 // ErrMalformed is the error for bytes that are not a valid encoding.
@@ -29,23 +26,6 @@ func AppendBytes(b, p []byte) []byte { return append(AppendUint(b, uint64(len(p)
 func AppendAmount(b []byte, n *uint256.Int) []byte {
 	full := n.Bytes32()
 	return AppendBytes(b, full[32-n.ByteLen():])
-}
-
-// AppendStatement appends p without its sequence number, which follows from the statement's place in a run of
-// statements.
-func AppendStatement(b []byte, p *promise.Promise) []byte {
-	b = append(append(b, p.RequestID[:]...), p.Beneficiary[:]...)
-	b = AppendAmount(b, &p.Penalty)
-	b = AppendUint(b, p.Deadline)
-	b = AppendUint(b, uint64(len(p.Legs)))
-	for i := range p.Legs {
-		leg := &p.Legs[i]
-		b = AppendUint(b, leg.ChainID)
-		b = AppendUint(b, uint64(leg.BlockNumber))
-		b = AppendUint(b, uint64(leg.Position))
-		b = append(b, leg.TxHash[:]...)
-	}
-	return b
 }
 
 // A Reader takes values from the front of Rest, without copying. After an error it returns zero values, so callers
@@ -118,45 +98,4 @@ func (r *Reader) Address() (a common.Address) {
 func (r *Reader) Amount() (n uint256.Int) {
 	n.SetBytes(r.Take(r.UpTo(32)))
 	return n
-}
-
-// SkipStatement passes over what AppendStatement wrote. It fails on the same bytes as Statement.
-func (r *Reader) SkipStatement() {
-	r.Take(common.HashLength + common.AddressLength)
-	r.Take(r.UpTo(32)) // the penalty
-	r.Uint()           // the deadline
-	legs := r.UpTo(promise.MaxLegs)
-	for range legs {
-		r.Uint()                  // the chain ID
-		r.Uint()                  // the block number
-		r.UpTo(math.MaxUint32)    // the position
-		r.Take(common.HashLength) // the transaction's hash
-	}
-	if legs == 0 {
-		r.Fail()
-	}
-}
-
-// Statement reads what AppendStatement wrote into p, reusing p.Legs.
-func (r *Reader) Statement(p *promise.Promise, sequence promise.Sequence) {
-	p.Sequence = sequence
-	p.RequestID = r.Hash()
-	p.Beneficiary = r.Address()
-	p.Penalty = r.Amount()
-	p.Deadline = r.Uint()
-	p.Legs = p.Legs[:0]
-	for range r.UpTo(promise.MaxLegs) {
-		p.Legs = append(
-			p.Legs,
-			promise.Leg{
-				ChainID:     r.Uint(),
-				BlockNumber: promise.BlockNumber(r.Uint()),
-				Position:    promise.Position(r.UpTo(math.MaxUint32)),
-				TxHash:      r.Hash(),
-			},
-		)
-	}
-	if len(p.Legs) == 0 {
-		r.Fail()
-	}
 }
