@@ -18,13 +18,12 @@ const (
 	maxPreallocatedBytes = 16 << 20
 )
 
-// WriteChunk writes p after its length. Record streams and archive files are sequences of such chunks.
-func WriteChunk(w io.Writer, p []byte) error {
-	if _, err := w.Write(wire.AppendUint(nil, uint64(len(p)))); err != nil {
+// WriteChunk writes some parts after their total length. Record streams and archive files are sequences of such chunks.
+func WriteChunk(w io.Writer, parts ...[]byte) error {
+	if _, err := w.Write(wire.AppendUint(nil, wire.LengthOf(parts))); err != nil {
 		return err
 	}
-	_, err := w.Write(p)
-	return err
+	return wire.WriteAll(w, parts)
 }
 
 // ReadChunk reads what WriteChunk wrote. It returns io.EOF only between chunks.

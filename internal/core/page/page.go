@@ -9,10 +9,10 @@ package page
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/promise"
@@ -57,11 +57,11 @@ type Page struct {
 	Rows []byte
 }
 
-// Encode returns the page's ID and its bytes: the RLP of the header, and then the rows. The hash is that of the bytes.
+// Encode returns the page's ID and its bytes: the RLP of the header, and then the rows. The hash is the SHA-256 of the bytes.
 func (p *Page) Encode() (ID, []byte) {
 	encoded, _ := rlp.EncodeToBytes(&p.Header) // No field can fail to encode.
 	encoded = append(encoded, p.Rows...)
-	return ID{p.Height, crypto.Keccak256Hash(encoded)}, encoded
+	return ID{p.Height, sha256.Sum256(encoded)}, encoded
 }
 
 // Decode reads what Encode wrote. The page's rows keep pointing into encoded.
@@ -74,5 +74,5 @@ func Decode(encoded []byte) (ID, *Page, error) {
 		return ID{}, nil, fmt.Errorf("the cashbook's page of block %d follows that of block %d", p.Height, p.Parent.Height)
 	}
 	p.Rows = encoded[len(encoded)-in.Len():]
-	return ID{p.Height, crypto.Keccak256Hash(encoded)}, p, nil
+	return ID{p.Height, sha256.Sum256(encoded)}, p, nil
 }

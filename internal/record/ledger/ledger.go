@@ -77,24 +77,22 @@ type Ledger struct {
 	Debts       []Debt       // oldest first
 	Withdrawals []Withdrawal // oldest first
 
-	balances map[common.Address]uint256.Int
+	balances balances
 	entries  []Entry
 }
 
 // New returns the ledger of a genesis.
 func New(escrow, bond uint256.Int) *Ledger {
-	return &Ledger{Totals: Totals{Escrow: escrow, Bond: bond}, balances: map[common.Address]uint256.Int{}}
+	return &Ledger{Totals: Totals{Escrow: escrow, Bond: bond}}
 }
 
 // Balance returns what has been paid to an account.
-func (l *Ledger) Balance(account common.Address) uint256.Int { return l.balances[account] }
+func (l *Ledger) Balance(account common.Address) uint256.Int { return l.balances.get(account) }
 
 // Sum returns the sum of the first invariant.
 func (l *Ledger) Sum() (sum uint256.Int) {
 	sum.Add(&l.Escrow, &l.Bond).Add(&sum, &l.Burned)
-	for _, balance := range l.balances {
-		add(&sum, balance)
-	}
+	add(&sum, l.balances.sum())
 	return sum
 }
 
@@ -109,8 +107,9 @@ func (l *Ledger) Owed(promise common.Hash) uint256.Int {
 // Backing returns the escrow that may back promises, reserved or not: the escrow less debts and announced withdrawals.
 func (l *Ledger) Backing() uint256.Int { return minus(l.Escrow, l.Debt, l.Announced) }
 
-// TakeEntries returns the movements since the last call, in order.
+// TakeEntries returns the movements since the last call, in order. It is called at the end of each block.
 func (l *Ledger) TakeEntries() []Entry {
+	l.balances.mergeIfDue()
 	entries := l.entries
 	l.entries = nil
 	return entries
@@ -214,9 +213,9 @@ func (l *Ledger) credit(cause Cause, account common.Address, amount uint256.Int)
 	if amount.IsZero() {
 		return
 	}
-	balance := l.balances[account]
+	balance := l.balances.get(account)
 	add(&balance, amount)
-	l.balances[account] = balance
+	l.balances.set(account, balance)
 	l.addEntry(cause, account, amount)
 }
 
@@ -224,29 +223,6 @@ func (l *Ledger) credit(cause Cause, account common.Address, amount uint256.Int)
 func (l *Ledger) addEntry(cause Cause, account common.Address, amount uint256.Int) {
 	if !amount.IsZero() {
 		l.entries = append(l.entries, Entry{cause, account, amount})
-	}
-}
-
-// An Account is an address with its balance.
-type Account struct {
-	Address common.Address
-	Balance uint256.Int
-}
-
-// Accounts returns every balance above zero, in no order.
-func (l *Ledger) Accounts() []Account {
-	accounts := make([]Account, 0, len(l.balances))
-	for address, balance := range l.balances {
-		accounts = append(accounts, Account{address, balance})
-	}
-	return accounts
-}
-
-// Restore gives a ledger that was decoded from a checkpoint the balances that Accounts returned.
-func (l *Ledger) Restore(accounts []Account) {
-	l.balances = make(map[common.Address]uint256.Int, len(accounts))
-	for _, a := range accounts {
-		l.balances[a.Address] = a.Balance
 	}
 }
 

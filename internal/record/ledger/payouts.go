@@ -9,10 +9,10 @@ import (
 
 // Debit takes an amount from an account's balance, or the whole balance if that is less, and returns what it took.
 func (l *Ledger) Debit(cause Cause, account common.Address, amount uint256.Int) uint256.Int {
-	balance := l.balances[account]
+	balance := l.balances.get(account)
 	taken := take(&balance, amount)
-	if l.balances[account] = balance; balance.IsZero() {
-		delete(l.balances, account)
+	if !taken.IsZero() {
+		l.balances.set(account, balance)
 	}
 	l.addEntry(cause, account, taken)
 	return taken

@@ -114,7 +114,6 @@ func (b *bequest) addLedger() error {
 	b.result.Ledger = ledger.Ledger{Totals: l.Totals, Debts: l.Debts, Withdrawals: l.Withdrawals}
 	b.result.OperatorTxs = b.OperatorTxs
 	b.result.Accounts = l.Accounts()
-	sortAccounts(b.result.Accounts)
 	b.result.Slashed = slices.SortedFunc(maps.Keys(b.slashed), common.Hash.Cmp)
 	for _, pending := range b.Slashes {
 		b.result.Reporters = append(b.result.Reporters, pending.Reporter)

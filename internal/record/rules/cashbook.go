@@ -150,7 +150,7 @@ type bookChanges struct {
 	lengths map[string]int // of the lists, as they were
 	debtors []common.Address
 
-	balances       []ledger.Account // as they are now
+	balances       []ledger.Account // as they are now, in order
 	accounts       []common.Address
 	slashed        []common.Hash
 	hasRepaidDebts bool
@@ -180,6 +180,8 @@ func (c *bookChanges) noteEntries(l *ledger.Ledger, entries []ledger.Entry) {
 		}
 		c.hasRepaidDebts = c.hasRepaidDebts || e.Cause == ledger.Repayment
 	}
+	ledger.SortAccounts(c.balances)
+	c.balances = slices.Compact(c.balances)
 }
 
 // everything returns the changes from an empty cashbook to the present one.
@@ -264,8 +266,7 @@ func (s *State) changedRows(c *bookChanges) (rows rowWriter) {
 			rows.put(l.keyOf(row), items)
 		}
 	}
-	sortAccounts(c.balances)
-	rows.putBalances(slices.Compact(c.balances))
+	rows.putBalances(c.balances)
 	for _, pair := range distinct(c.slashed, common.Hash.Cmp) {
 		rows.put(slashedKey+string(pair[:]), true)
 	}

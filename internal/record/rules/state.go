@@ -30,8 +30,6 @@
 package rules
 
 import (
-	"cmp"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"math"
@@ -44,6 +42,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/page"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
@@ -261,32 +260,23 @@ type checkpoint struct {
 }
 
 // Checkpoint encodes the state. Equal states give equal bytes.
-func (s *State) Checkpoint() []byte { return s.Snapshot()() }
+func (s *State) Checkpoint() []byte { return slices.Concat(s.Snapshot()()...) }
 
 // Snapshot is Checkpoint in two steps, for a caller that holds a lock. The state may change as soon as Snapshot has
-// returned. The second step sorts the accounts, which takes seconds if there are millions.
-func (s *State) Snapshot() (encode func() []byte) {
-	saved := rlp.RawValue(record.Encode(&s.savedState))
-	accounts, slashed := s.Ledger.Accounts(), slices.Collect(maps.Keys(s.slashed))
+// returned. The second step encodes the accounts, of which there may be millions. It returns the checkpoint in parts, so
+// that the open promises are not copied again.
+func (s *State) Snapshot() (encode func() (parts [][]byte)) {
+	saved := record.Encode(&s.savedState)
+	accounts, slashed := s.Ledger.AccountsLater(), slices.Collect(maps.Keys(s.slashed))
 	version, paid := record.VersionOf(s.Release()), s.paid.verdicts
-	return func() []byte {
-		sortAccounts(accounts)
+	return func() [][]byte {
 		slices.SortFunc(slashed, common.Hash.Cmp)
-		asCheckpoint := []any{saved, accounts, slashed}
+		fields := [][]byte{saved, record.Encode(accounts()), record.Encode(slashed)}
 		if len(paid) > 0 {
-			asCheckpoint = append(asCheckpoint, paid)
+			fields = append(fields, record.Encode(paid))
 		}
-		return append([]byte{version}, record.Encode(asCheckpoint)...)
+		return append([][]byte{wire.AppendListHeader([]byte{version}, fields...)}, fields...)
 	}
-}
-
-func sortAccounts(accounts []ledger.Account) {
-	slices.SortFunc(accounts, func(a, b ledger.Account) int {
-		if order := cmp.Compare(binary.BigEndian.Uint64(a.Address[:]), binary.BigEndian.Uint64(b.Address[:])); order != 0 {
-			return order // This takes half the time of Cmp.
-		}
-		return a.Address.Cmp(b.Address)
-	})
 }
 
 // Restore decodes a checkpoint of the network g.

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/store"
@@ -24,10 +25,12 @@ import (
 const checkpointEvery = 15
 
 // A start judges up to two intervals again, at about 50 ms a block under full load, and after a power cut service waits
-// for that (G22). So an interval with busyPromises ends after leastInterval, if the last write has ended.
+// for that (G22). So while no write is under way, a busy record does not wait for the interval's end. It writes the
+// checkpoint once promisesBeforeWrite have followed, and takes the next after promisesBetween. A busy record's checkpoint
+// holds about two seconds of promises, so it adds a fifth to the bytes written.
 const (
-	leastInterval = 4
-	busyPromises  = 100_000
+	blocksBeforeWrite, promisesBeforeWrite = 2, 40_000
+	blocksBetween, promisesBetween         = 4, 360_000
 )
 
 // A checkpointer saves a Store's state, and prunes the blocks that the saved state does not need.
@@ -42,11 +45,11 @@ type checkpointer struct {
 	// their checkpoints at once.
 	firstAt uint64
 
-	unsaved   func() []byte    // encodes the checkpoint that was taken last, and is the next to be written
-	unsavedAt uint64           // the height of unsaved
-	recorded  promise.Sequence // its State.Recorded
-	savedAt   uint64           // the height of the checkpoint that is on the disk, or is being written
-	saving    chan error       // gets the result of the save that takeIfDue started; nil if there is none
+	takenAt  uint64           // the height of the checkpoint that was taken last, or 0
+	recorded promise.Sequence // its State.Recorded
+	unsaved  func() [][]byte  // encodes it; nil once its write has begun
+	savedAt  uint64           // the height of the checkpoint that is on the disk, or is being written
+	saving   chan error       // gets the result of the save that takeIfDue started; nil if there is none
 }
 
 func openCheckpointFiles(dir string, options disk.Options) (*store.Checkpoints, error) {
@@ -77,31 +80,37 @@ func openCheckpointer(network *config.Network, name, dir string, blocks *records
 
 func (c *checkpointer) close() error { return errors.Join(c.awaitSave(), c.files.Close()) }
 
-// take notes a checkpoint, which the next one will cause to be written.
+// take notes a checkpoint, which is written some blocks later.
 func (c *checkpointer) take(state *rules.State) {
-	c.unsaved, c.unsavedAt, c.recorded = state.Snapshot(), state.Height, state.Recorded
+	c.unsaved, c.takenAt, c.recorded = state.Snapshot(), state.Height, state.Recorded
 }
 
-// takeIfDue takes a checkpoint when one is due, and starts to write the previous one and to prune behind it.
+// follows reports whether at least that many blocks and promises have followed the checkpoint that was taken last.
+func (c *checkpointer) follows(state *rules.State, blocks uint64, promises promise.Sequence) bool {
+	return state.Height >= c.takenAt+blocks && state.Recorded >= c.recorded+promises
+}
+
+// takeIfDue takes a checkpoint when one is due. It starts to write the previous one and to prune behind it, then or earlier.
 // Writing and pruning run on another goroutine, because they wait when the disk is slow, and verdicts should not.
 // takeIfDue returns the error of an earlier write that has ended.
 func (c *checkpointer) takeIfDue(state *rules.State) error {
-	saveHasEnded, interval := len(c.saving) > 0, uint64(checkpointEvery)
-	if state.Recorded >= c.recorded+busyPromises && (c.saving == nil || saveHasEnded) {
-		interval = leastInterval
-	}
-	isDue := state.Height >= c.firstAt && (c.unsaved == nil || state.Height >= c.unsavedAt+interval)
-	if !isDue && !saveHasEnded {
+	isIdle := c.saving == nil || len(c.saving) > 0
+	isOld := c.takenAt == 0 || c.follows(state, checkpointEvery, 0) || (isIdle && c.follows(state, blocksBetween, promisesBetween))
+	isDue := state.Height >= c.firstAt && isOld
+	if !isDue && !isIdle {
 		return nil
 	}
-	if err := c.awaitSave(); err != nil || !isDue {
+	writes := isDue || (c.unsaved != nil && c.follows(state, blocksBeforeWrite, promisesBeforeWrite))
+	if err := c.awaitSave(); err != nil || !writes {
 		return err
 	}
 	previous := c.unsaved
 	if previous != nil {
-		c.savedAt = c.unsavedAt
+		c.unsaved, c.savedAt = nil, c.takenAt
 	}
-	c.take(state)
+	if isDue {
+		c.take(state)
+	}
 
 	savedAt, keep := c.savedAt, state.OldestNeededAt(c.savedAt)
 	result := make(chan error, 1)
@@ -109,7 +118,7 @@ func (c *checkpointer) takeIfDue(state *rules.State) error {
 	go func() {
 		var err error
 		if previous != nil {
-			err = saveCheckpoint(c.files, c.blocks, savedAt, previous())
+			err = saveCheckpoint(c.files, c.blocks, savedAt, previous()...)
 		}
 		if err == nil {
 			err = c.blocks.Prune(keep, c.maxBytes, c.maxAge)
@@ -129,9 +138,12 @@ func (c *checkpointer) awaitSave() error {
 	return err
 }
 
+// startFrom forgets the checkpoint that was taken last, in favour of one that is on the disk.
+func (c *checkpointer) startFrom(savedAt uint64) { c.unsaved, c.takenAt, c.savedAt = nil, 0, savedAt }
+
 // replace saves a peer's checkpoint in the place of the Store's own.
 func (c *checkpointer) replace(height uint64, checkpoint []byte) error {
-	c.unsaved, c.savedAt = nil, height
+	c.startFrom(height)
 	return saveCheckpoint(c.files, c.blocks, height, checkpoint)
 }
 
@@ -142,14 +154,11 @@ func (c *checkpointer) shrink(state *rules.State) error {
 }
 
 // saveCheckpoint writes a checkpoint, after it has made the blocks behind that checkpoint durable.
-func saveCheckpoint(files *store.Checkpoints, blocks *recordstore.Store, height uint64, checkpoint []byte) error {
+func saveCheckpoint(files *store.Checkpoints, blocks *recordstore.Store, height uint64, checkpoint ...[]byte) error {
 	if err := blocks.Sync(); err != nil {
 		return err
 	}
-	return files.Save(height, func(w io.Writer) error {
-		_, err := w.Write(checkpoint)
-		return err
-	})
+	return files.Save(height, func(w io.Writer) error { return wire.WriteAll(w, checkpoint) })
 }
 
 // loadCheckpoint returns the saved state, or nil if it is missing or damaged.

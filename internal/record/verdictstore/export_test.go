@@ -11,6 +11,7 @@ const CheckpointEvery = checkpointEvery
 
 func (s *Store) Mutex() *sync.RWMutex { return &s.mu }
 func (s *Store) SavedAt() uint64      { return s.checkpoints.savedAt }
+func (s *Store) AwaitSave() error     { return s.checkpoints.awaitSave() }
 
 // Consult is ConsultMembers without a network. A nil member never answers.
 func (s *Store) Consult(members map[string]*Store) {
@@ -29,6 +30,6 @@ func (s *Store) Consult(members map[string]*Store) {
 // DelayNextSave holds up the write of the checkpoint that was taken last.
 func (s *Store) DelayNextSave() (release func()) {
 	released, encode := make(chan struct{}), s.checkpoints.unsaved
-	s.checkpoints.unsaved = func() []byte { <-released; return encode() }
+	s.checkpoints.unsaved = func() [][]byte { <-released; return encode() }
 	return func() { close(released) }
 }

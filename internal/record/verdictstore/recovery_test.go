@@ -26,6 +26,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	. "github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore/storetest"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func TestADiskThatIsNotUnderstoodIsRefusedAndLeftAlone(t *testing.T) {
@@ -171,7 +172,7 @@ func TestQueriesAreAnsweredWhileABlockWaitsForTheDisk(t *testing.T) {
 	}
 }
 
-func TestAReaderOfAPrunedRecordHoldsUpNoBlockWhileTheAccountsAreSorted(t *testing.T) {
+func TestAReaderOfAPrunedRecordHoldsUpNoBlockWhileTheAccountsAreEncoded(t *testing.T) {
 	g := storetest.BulkyGame(t)
 	f := storetest.FilledStore(t, g, 1, g.Height)
 	accounts := make([]ledger.Account, 20_000)
@@ -189,12 +190,12 @@ func TestAReaderOfAPrunedRecordHoldsUpNoBlockWhileTheAccountsAreSorted(t *testin
 		}
 	})
 	stacks := make([]byte, 1<<20)
-	for isSorting := false; !isSorting; time.Sleep(time.Millisecond) {
+	for isEncoding := false; !isEncoding; time.Sleep(time.Millisecond) {
 		f.Mutex().Lock() // as for a new block
-		isSorting = bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("slices.SortFunc"))
+		isEncoding = bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("(*State).Snapshot.func"))
 		f.Mutex().Unlock()
 		if timeout.Err() != nil {
-			t.Fatal("the lock is never free during the sort")
+			t.Fatal("the lock is never free during the encoding")
 		}
 	}
 }
@@ -227,5 +228,23 @@ func TestAStartJudgesFewerThanThirtyBlocksAgain(t *testing.T) {
 			t.Errorf("a start at block %d judges %d blocks again", height, judged)
 		}
 		must(t, f.Close())
+	}
+}
+
+func TestABusyRecordWritesEachCheckpointSoonAfterItIsTaken(t *testing.T) {
+	t.Parallel()
+	g, dir := storetest.BulkyGame(t), t.TempDir()
+	f := storetest.OpenStore(t, g, dir, 1)
+	var saved []uint64
+	for height := uint64(1); height <= 25; height++ {
+		b, err := record.BuildBlock(height, height, f.Head().Hash, &record.Body{First: promise.Sequence(40_000 * height)})
+		must(t, err)
+		must(t, errors.Join(f.Add(b), f.AwaitSave()))
+		if saved = append(saved, f.SavedAt()); height-f.SavedAt() > 10 {
+			t.Errorf("a start at block %d judges %d blocks again", height, height-f.SavedAt())
+		}
+	}
+	if saved = slices.Compact(saved); len(saved) > 4 {
+		t.Errorf("checkpoints were written of the blocks %v", saved)
 	}
 }

@@ -138,7 +138,7 @@ func (s *Store) regainState(ctx context.Context) error {
 	if last < max(state.Height, s.Head().Height) {
 		return nil
 	}
-	s.checkpoints.unsaved, s.checkpoints.savedAt = nil, state.Height
+	s.checkpoints.startFrom(state.Height)
 	// That checkpoint is at least one interval after the saved one, and otherwise one interval before the last block.
 	due := max(state.Height+checkpointEvery, last-min(last, checkpointEvery))
 	for state.Height < last {

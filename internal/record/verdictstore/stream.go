@@ -34,7 +34,7 @@ const withCheckpoint = math.MaxUint64
 // final. isReady goes into the header.
 func (s *Store) WriteStream(w io.Writer, from uint64, isReady bool) error {
 	header := StreamHeader{Ready: isReady}
-	var checkpoint func() []byte
+	var checkpoint func() [][]byte
 	from = max(from, 1)
 	err := s.WithState(func(state *rules.State) error {
 		header.Height = min(state.Height, s.Head().Height) // The state's last block may not be on the disk yet.
@@ -56,7 +56,7 @@ func (s *Store) WriteStream(w io.Writer, from uint64, isReady bool) error {
 		err = record.WriteChunk(w, record.Encode(&header))
 	}
 	if err == nil && checkpoint != nil {
-		err = record.WriteChunk(w, checkpoint())
+		err = record.WriteChunk(w, checkpoint()...)
 	}
 	for number := from; err == nil && number <= header.Height; number++ {
 		err = s.writeBlock(w, number, checkpoint != nil)
