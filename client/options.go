@@ -42,10 +42,24 @@ type Options struct {
 	Binding Binding
 	// Salt is part of the request ID. Use a new salt to get a new promise for transactions whose promise was broken.
 	Salt common.Hash
+	// WaitFor says when the receipt comes. It is no term of the promise, so a repeat may name another stage.
+	WaitFor ReceiptStage `json:",omitzero"`
 	// OnSigned is called each time that the client has signed the request, before it sends that version. Keep the argument
 	// in order to cancel, replace or repeat the request, also while it waits. If OnSigned fails, that version is not sent.
 	OnSigned func(Request) error `json:"-"`
 }
+
+// A ReceiptStage is how far a promise must have come before its receipt is returned.
+type ReceiptStage string
+
+const (
+	// Committed means that most sequencers have the request on disk. It is the default. The promise breaks, and is paid, if
+	// no sequencer that knows of it reaches its chains before the deadline.
+	Committed ReceiptStage = "committed"
+	// Delivered means that the chains have the legs on disk too, and so honor the promise even if all sequencers vanish. While a
+	// chain is slow or down, the request waits, and may end in ErrOutcomeUnknown although it has a promise.
+	Delivered ReceiptStage = "delivered"
+)
 
 // A BlockRange is the blocks that a request accepts on one chain, inclusive. A bound of zero is no bound.
 type BlockRange struct {
@@ -95,6 +109,9 @@ func (o *Options) hasSameLimits(other *Options) bool {
 func (c *Client) AbsoluteOptions(ctx context.Context, o Options, called time.Time, chainIDs ...uint64) (Options, error) {
 	if o.ExpiresIn < 0 || (!o.ExpiresAt.IsZero() && o.ExpiresAt.UnixMilli() <= 0) {
 		return o, fmt.Errorf("%w: ExpiresIn is negative, or ExpiresAt is before 1970", ErrMalformed)
+	}
+	if o.WaitFor != "" && o.WaitFor != Committed && o.WaitFor != Delivered {
+		return o, fmt.Errorf("%w: WaitFor is %q, and not Committed or Delivered", ErrMalformed, o.WaitFor)
 	}
 	if err := o.checkCover(); err != nil {
 		return o, err

@@ -192,6 +192,7 @@ func promiseParam(txs []*types.Transaction, o *Options) (any, error) {
 		Beneficiary        common.Address  `json:"beneficiary,omitzero"`
 		AcceptLowerPenalty bool            `json:"acceptLowerPenalty"`
 		Salt               common.Hash     `json:"salt,omitzero"`
+		WaitFor            ReceiptStage    `json:"waitFor,omitzero"`
 	}
 	param.MaxBlocksAhead = hexutil.Uint64(o.MaxBlocksAhead)
 	if o.MinPenalty != nil {
@@ -199,7 +200,7 @@ func promiseParam(txs []*types.Transaction, o *Options) (any, error) {
 	}
 	param.Penalty, param.Beneficiary = (*hexutil.Big)(o.Penalty), o.Beneficiary
 	param.AcceptLowerPenalty = true
-	param.Salt = o.Salt
+	param.Salt, param.WaitFor = o.Salt, o.WaitFor
 	for _, r := range o.Blocks {
 		param.Blocks = append(param.Blocks, blockRange{hexutil.Uint64(r.ChainID), hexutil.Uint64(r.Min), hexutil.Uint64(r.Max)})
 	}

@@ -80,8 +80,8 @@ func (g *gateway) awaitAccepting(t *testing.T, chain int, want bool) {
 	})
 }
 
-// TestAShortLagDelaysAReceiptAndItsBlock delays a leg until after its block is due. Its receipt waits for the leg (G22),
-// and so does the block. So the leg cannot have missed, and its sender is served before the block is final (G13).
+// TestAShortLagDelaysAReceiptAndItsBlock delays a leg until after its block is due. A client can wait for the leg (G22),
+// and the block does. So the leg cannot have missed, and its sender is served before the block is final (G13).
 func TestAShortLagDelaysAReceiptAndItsBlock(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) { g.GraceBlocks = longGrace }})
@@ -91,6 +91,7 @@ func TestAShortLagDelaysAReceiptAndItsBlock(t *testing.T) {
 	_, resume := inject(t, network, devnet.Fault{Do: "pause", Target: "settlement"})
 	lagged := bundle(a.nextTx(ferrow), a.nextTx(quay))
 	heal := admitAsQuayLags(t, network, g, lagged)
+	g.promise(t, lagged) // A client that does not wait for the delivery has the receipt meanwhile (G26).
 	heal()
 	next := g.awaitAnswer(t, bundle(a.nextTx(quay)), noRefusal, "sender_recovering")
 	resume()
@@ -133,7 +134,7 @@ func admitAsQuayLags(t *testing.T, network *harness.Network, g *gateway, r reque
 	harness.Eventually(t, "a request is quicker than the lag's detection", func() error {
 		g.awaitAccepting(t, quay, true)
 		_, heal = inject(t, network, devnet.Fault{Do: "lag", Target: "quay", Ms: 60_000})
-		answers, err := g.post(r)
+		answers, err := g.post(r.delivered())
 		check(t, err)
 		check(t, expect(answers[0].Result == nil, "a receipt was given while Quay lacked its leg"))
 		isAdmitted := answers[0].reason() == "outcome_unknown"
@@ -150,7 +151,7 @@ func promiseAsQuayLags(
 	t *testing.T, network *harness.Network, g *gateway, r request,
 ) (receipt *promise.Receipt, heal func()) {
 	heal = admitAsQuayLags(t, network, g, r)
-	receipt = g.awaitAnswer(t, r, noRefusal)
+	receipt = g.awaitAnswer(t, r.delivered(), noRefusal)
 	harness.Eventually(t, "the promised block of Quay seals", func() error {
 		sealed := lastSealed(t, network, quay)
 		return expect(sealed >= receipt.Promise.Legs[1].BlockNumber, "the last block is %d", sealed)

@@ -167,7 +167,14 @@ type request struct {
 	Txs        []hexutil.Bytes `json:"txs"`
 	MinPenalty *hexutil.Big    `json:"minPenalty,omitempty"`
 	// AcceptLowerPenalty is false unless a test says otherwise, so that a request gets its full penalty or a refusal.
-	AcceptLowerPenalty *bool `json:"acceptLowerPenalty,omitempty"`
+	AcceptLowerPenalty *bool  `json:"acceptLowerPenalty,omitempty"`
+	WaitFor            string `json:"waitFor,omitempty"`
+}
+
+// delivered returns the request of a client that waits for the delivery of its legs.
+func (r request) delivered() request {
+	r.WaitFor = "delivered"
+	return r
 }
 
 // bundle returns a request for the transactions. A request for a single transaction is built the same way.

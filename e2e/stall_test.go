@@ -52,15 +52,18 @@ func (g *gateway) tryOnce(r request) *promise.Receipt {
 }
 
 // TestTheDeathOfAllSequencersBreaksNoReceipt kills all sequencers while clients are getting receipts, and each of those
-// receipts must be honored (G22). The sequencers stay dead until the promised blocks have sealed, so only legs that
-// left before the kill can be included. A promise that was in flight and unsigned may break, and the audit checks that
-// it is paid.
+// receipts must be honored (G22). If the clients wait for the delivery, the sequencers stay dead until the promised blocks
+// have sealed, so only legs that left before the kill can be included. Other promises may then break, and the audit checks
+// that they are paid. If the clients do not wait, the sequencers come back at once.
 // Guarantees under load: G22.
 func TestTheDeathOfAllSequencersBreaksNoReceipt(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
-	for range 2 {
+	for _, waitFor := range []string{"delivered", "committed", "delivered"} {
 		s.leader(config.Sequencer)
-		held, restart := s.killAllAmidReceipts()
+		held, restart := s.killAllAmidReceipts(waitFor)
+		if restart = sync.OnceFunc(restart); waitFor == "committed" {
+			restart()
+		}
 		for _, r := range held {
 			for _, leg := range r.Promise.Legs {
 				check(t, expect(s.gateway.isIncluded(t, leg),
@@ -77,7 +80,7 @@ func TestTheDeathOfAllSequencersBreaksNoReceipt(t *testing.T) {
 
 // killAllAmidReceipts kills every sequencer while several clients send without a pause, and returns the clients'
 // receipts. Each request has a sender of its own, so that a broken promise cannot void another.
-func (s *loadedNetwork) killAllAmidReceipts() (held []*promise.Receipt, restart func()) {
+func (s *loadedNetwork) killAllAmidReceipts(waitFor string) (held []*promise.Receipt, restart func()) {
 	const clientCount, receiptsBeforeKill = 8, 80
 	var mu sync.Mutex
 	var killed atomic.Bool
@@ -88,7 +91,9 @@ func (s *loadedNetwork) killAllAmidReceipts() (held []*promise.Receipt, restart 
 		clients.Go(func() {
 			for !killed.Load() {
 				a := s.gateway.newAccount()
-				receipt := s.gateway.tryOnce(bundle(a.nextTx(ferrow), a.nextTx(quay)))
+				r := bundle(a.nextTx(ferrow), a.nextTx(quay))
+				r.WaitFor = waitFor
+				receipt := s.gateway.tryOnce(r)
 				if receipt == nil {
 					continue
 				}

@@ -109,6 +109,7 @@ func newGateway(n *node.Node) *gateway {
 	g.history = g.newHistory()
 	g.IsAbandoned = func(t *replyTarget) bool { return t.ctx.Err() != nil }
 	g.HintsOf = func(t *replyTarget) []byte { return t.hints }
+	g.AwaitedChains = func(t *replyTarget) protocol.ChainFilter { return t.request.AwaitedChains() }
 	g.recovery.onBatch = g.dispatchBatch
 	g.recovery.allowed = maxBacklog
 	g.recovery.origin.Run = rand.Uint64()

@@ -40,9 +40,15 @@ func TestEveryOptionReachesTheBookOrIsRefused(t *testing.T) {
 			`"expiresAtMs":"0x10000000000000000"`, `"acceptLowerPenalty":1`, `"blocks":{}`, `"blocks":[7]`,
 			`"blocks":[{"max":5}]`, `"blocks":[{"chainId":1,"max":5}]`, `"blocks":[{ID,"maxx":5}]`,
 			`"blocks":[{ID,"max":0}]`, `"blocks":[{ID,"min":6,"max":5}]`, `"blocks":[{ID,"min":5},{ID,"max":6}]`,
+			`"waitFor":"final"`, `"waitFor":true`,
 		} {
 			if _, err := read(params(members)); !errors.Is(err, refusal.Malformed) {
 				t.Errorf("%s with %s got %v", name, members, err)
+			}
+		}
+		for stage, isAwaited := range map[string]bool{`"delivered"`: true, `"committed"`: false, `null`: false} {
+			if got := must(read(params(`"waitFor":` + stage))).AwaitedChains(); got.MayHave(ferrow) != isAwaited {
+				t.Errorf("%s with waitFor %s awaits %b", name, stage, got)
 			}
 		}
 		sent := must(read(params(`"blocks":[{ID,"min":"0x5","max":6}],"expiresAtMs":"0x7","maxBlocksAhead":2,` +

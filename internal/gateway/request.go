@@ -40,7 +40,7 @@ func readPromiseRequest(rules *genesis.Genesis, params []*fastjson.Value, r *pro
 	return checkTerms(r)
 }
 
-const optionNames = "maxBlocksAhead, blocks, expiresAtMs, penalty, minPenalty, acceptLowerPenalty, beneficiary and salt"
+const optionNames = "maxBlocksAhead, blocks, expiresAtMs, penalty, minPenalty, acceptLowerPenalty, beneficiary, salt and waitFor"
 
 // options has the reader of each optional member of a request.
 var options = map[string]func(*fastjson.Value, *protocol.Request) error{
@@ -68,6 +68,11 @@ var options = map[string]func(*fastjson.Value, *protocol.Request) error{
 	"acceptLowerPenalty": func(v *fastjson.Value, r *protocol.Request) (err error) {
 		r.TakesLess, err = v.Bool()
 		return malformedUnless(err == nil, "acceptLowerPenalty is true or false")
+	},
+	"waitFor": func(v *fastjson.Value, r *protocol.Request) error {
+		stage := string(v.GetStringBytes())
+		r.AwaitsDelivery = stage == "delivered"
+		return malformedUnless(r.AwaitsDelivery || stage == "committed", `waitFor is "committed" or "delivered"`)
 	},
 	"salt": func(v *fastjson.Value, r *protocol.Request) error {
 		var ok bool

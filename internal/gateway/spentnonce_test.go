@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -10,49 +9,21 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
-// refuseWithoutALeader returns the refusal of a wallet whose nonce is spent. held has the held nonces of the nodes that know theirs.
-func refuseWithoutALeader(t *testing.T, held map[string]string) jsonrpc.ErrorData {
-	s := newTestNetwork(t, func(topology *config.Topology) {
-		standby, _ := topology.Node("ferrow")
-		for _, address := range []*string{&standby.HTTP, &standby.Peer} {
-			_, port, _ := net.SplitHostPort(*address)
-			*address = net.JoinHostPort("127.0.0.2", port)
-		}
-		standby.Name += ".standby"
-		topology.Nodes = append(topology.Nodes, standby)
-	})
-	for _, name := range []string{"ferrow", "ferrow.standby"} {
-		chain := past{isReplaced: true}.chain()
-		if chain["keelhaul_getHeldNonce"] = always(held[name], nil); held[name] == "" {
-			chain["keelhaul_getHeldNonce"] = always(nil, refusal.Unavailable)
-		}
-		s.serve(name, chain)
-	}
+// The chain may lack the legs of the last receipts, so the nonce that it holds proves nothing.
+// Guarantees: G11.
+func TestNoNonceIsExpectedWhileNoLeaderSaysWhichArePromised(t *testing.T) {
+	s, chain := newTestNetwork(t), past{isReplaced: true}.chain()
+	chain["keelhaul_getHeldNonce"] = always("0x4", nil)
+	s.serve("ferrow", chain)
 	answer := s.post("/chain/ferrow", "eth_sendRawTransaction", "["+quoted(oldTx)+"]")
 	if answer.gist() != "nonce_too_low" {
 		t.Fatalf("the answer is %s", answer.gist())
 	}
-	return answer.Error.Data
-}
-
-func TestTheExpectedNonceCountsPromisesWhileNoLeaderAnswers(t *testing.T) {
-	if data := refuseWithoutALeader(t, map[string]string{"ferrow": "0x1", "ferrow.standby": "0x4"}); data.ExpectedNonce != 4 || data.NonceUnknown {
+	if data := answer.Error.Data; !data.NonceUnknown || data.ExpectedNonce != 0 || uint64(data.ChainID) != ferrow {
 		t.Errorf("the refusal has %+v", data)
-	}
-}
-
-func TestNoNonceIsExpectedWhileNobodySaysWhichArePromised(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it waits for over ten seconds")
-	}
-	for _, held := range []map[string]string{nil, {"ferrow": "0x1"}, {"ferrow.standby": "0x4"}} {
-		if data := refuseWithoutALeader(t, held); !data.NonceUnknown || data.ExpectedNonce != 0 || uint64(data.ChainID) != ferrow {
-			t.Errorf("with the held nonces %v, the refusal has %+v", held, data)
-		}
 	}
 }
 

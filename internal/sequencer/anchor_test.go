@@ -56,7 +56,7 @@ func TestNoReceiptLeavesBeforeSomeAnchorHasItsPromise(t *testing.T) {
 			r.anchorStalls = true
 		}
 		c.propose()
-		if c.run(time.Second); len(c.parts) > 0 {
+		if c.run(time.Second); len(c.replies) > 0 {
 			t.Fatal("a receipt has left, which a rollback of all data directories would undo unnoticed")
 		}
 		c.replicas[first].anchorStalls = false

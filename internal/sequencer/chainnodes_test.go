@@ -6,7 +6,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/sequencer/deliver"
 	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -124,7 +123,7 @@ func TestAReceiptWaitsForBothNodesOfItsChainWhileBothAreLive(t *testing.T) {
 		expectWait := func(when string, next promise.Position, want bool) {
 			t.Helper()
 			r.tracker.Refresh()
-			if waits := r.tracker.Awaits(r.now, deliver.AwaitedLegs{End: protocol.Cursor{Block: 9, Next: next}}); waits != want {
+			if waits := r.tracker.Delivered(r.now, 0).Compare(protocol.Cursor{Block: 9, Next: next}) < 0; waits != want {
 				t.Errorf("%s, the receipt waits: %t", when, waits)
 			}
 		}

@@ -39,7 +39,8 @@ type cluster struct {
 	inFlight []envelope
 	stalled  bool // no disk finishes a write
 
-	loses func(envelope) bool // says which messages are lost, if it is set
+	loses       func(envelope) bool                      // says which messages are lost, if it is set
+	onDelivered func(from string, m *protocol.Delivered) // must be set if a request awaits a delivery
 
 	padding            int // the malformed bytes that propose appends to each frame
 	resignationsToLose int
@@ -51,10 +52,10 @@ type cluster struct {
 	gateway  *witness.Witness
 	eras     protocol.Eras     // what settlement holds
 	heldLegs []protocol.Cursor // the legs that the first chain holds; the other chains drop theirs
-	outputs  []output          // has only the last part of a reply that leaves in parts
-	parts    []answer.Reply    // all parts of all replies
-	frames   uint64            // how many frames propose has submitted
-	starts   uint64            // how many processes have started
+	outputs  []output
+	replies  []*answer.Draft
+	frames   uint64 // how many frames propose has submitted
+	starts   uint64 // how many processes have started
 }
 
 // An envelope is a message in transit.
@@ -67,7 +68,7 @@ type envelope struct {
 type output struct {
 	at    time.Time
 	legs  *protocol.Legs
-	reply *answer.Reply
+	reply *answer.Draft
 }
 
 // A replica is a sequencer with its host, which has only the methods that these tests make it call.
@@ -105,15 +106,11 @@ func (r *replica) SendLegs(chain string, legs *protocol.Legs) {
 	r.work(r.cluster.legsTime)
 }
 
-func (r *replica) Reply(reply answer.Reply) {
-	r.cluster.gateway.Receive(r.name, &protocol.Answer{Basis: reply.Draft.Basis})
-	r.cluster.parts = append(r.cluster.parts, reply)
-	if reply.Undelivered.IsEmpty() {
-		r.cluster.outputs = append(r.cluster.outputs, output{at: r.cluster.now, reply: &reply})
-	}
-	if !reply.IsFollowUp {
-		r.work(r.cluster.replyTime)
-	}
+func (r *replica) Reply(reply *answer.Draft) {
+	r.cluster.gateway.Receive(r.name, &protocol.Answer{Basis: reply.Basis})
+	r.cluster.replies = append(r.cluster.replies, reply)
+	r.cluster.outputs = append(r.cluster.outputs, output{at: r.cluster.now, reply: reply})
+	r.work(r.cluster.replyTime)
 }
 
 func (r *replica) Write(w storage.Write) {
@@ -309,6 +306,8 @@ func (c *cluster) deliver(sent envelope) {
 		}
 		c.heldLegs = slices.DeleteFunc(c.heldLegs, func(held protocol.Cursor) bool { return held.Block == m.Block })
 		c.heldLegs = append(c.heldLegs, protocol.Cursor{Block: m.Block, Next: m.First + promise.Position(len(m.Txs))})
+	case *protocol.Delivered:
+		c.onDelivered(sent.from, m)
 	case *protocol.Ping:
 		chain := g.ChainByName(sent.to)
 		pong := &protocol.Pong{ID: m.ID, ChainMs: uint64(nowMs), Sealed: min(g.BlockAt(chain, nowMs), m.Closed), Intent: protocol.Staying}
@@ -390,7 +389,7 @@ func (c *cluster) promisedBlocks() (blocks []promise.BlockNumber) {
 		if o.reply == nil {
 			continue
 		}
-		decision := o.reply.Draft.Decisions.List[0]
+		decision := o.reply.Decisions.List[0]
 		if decision.Batch == nil {
 			c.t.Fatalf("a request was refused: %v", decision.Refusal)
 		}

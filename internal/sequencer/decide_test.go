@@ -124,41 +124,6 @@ func TestTheTimeForWhichAMachineWasSuspendedMakesAnEntryLate(t *testing.T) {
 	c.expectLegsIn(open + 1)
 }
 
-func TestLegsAreSentBeforeTheirReply(t *testing.T) {
-	c := newCluster(t)
-	for range 20 {
-		c.propose()
-		c.run(2 * clusterStep) // Several entries are in flight at once.
-	}
-	c.run(recoveryTime)
-
-	var sent promise.Sequence
-	var replies uint64
-	for _, o := range c.outputs {
-		if o.legs != nil {
-			sent = o.legs.Sequence
-			continue
-		}
-		replies++
-		if sequence := o.reply.Draft.Decisions.List[0].Sequence(); sequence > sent {
-			t.Fatalf("promise %d was passed on to be signed when only the legs up to %d had been sent", sequence, sent)
-		}
-	}
-	if replies != c.frames || uint64(sent) != c.frames {
-		t.Fatalf("%d requests got %d replies, and %d legs", c.frames, replies, sent)
-	}
-}
-
-func TestLegsAreSentBeforeTheirReplyJustAfterAPull(t *testing.T) {
-	c := newCluster(t)
-	c.pullsAfterEachTick = true
-	c.propose()
-	c.run(recoveryTime)
-	if c.outputs[0].legs == nil {
-		t.Fatal("the reply was passed on before its legs were sent")
-	}
-}
-
 // In a short stall the leader hands over, and its successor places the entry anew. After a second no follower can
 // lead, so the leader must place the entry anew itself.
 func TestARetiringLeaderResolvesItsLateEntriesFirst(t *testing.T) {

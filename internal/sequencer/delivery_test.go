@@ -1,19 +1,21 @@
 package sequencer
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/sequencer/answer"
-	"github.com/keelhaul/keelhaul/internal/sequencer/deliver"
 	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -24,6 +26,7 @@ type testGateway struct {
 	forwarder  *forwarder.Forwarder[string]
 	signer     answer.Signer
 	heartbeats uint64
+	awaited    map[string]protocol.ChainFilter // by the name of a request
 }
 
 func newTestGateway(c *cluster) *testGateway {
@@ -33,6 +36,9 @@ func newTestGateway(c *cluster) *testGateway {
 	}
 	g := &testGateway{cluster: c, signer: answer.Signer{Domain: c.network.Genesis.Domain(), Key: key}}
 	g.forwarder = forwarder.New[string](g, 1)
+	g.awaited = map[string]protocol.ChainFilter{}
+	g.forwarder.AwaitedChains = func(name *string) protocol.ChainFilter { return g.awaited[*name] }
+	c.onDelivered = func(from string, m *protocol.Delivered) { g.forwarder.Receive(g.now, from, m) }
 	g.hearLeader()
 	return g
 }
@@ -47,8 +53,16 @@ func (g *testGateway) Send(to string, message any) {
 	g.inFlight = append(g.inFlight, envelope{"gateway", to, message})
 }
 
-// submit queues a request with one leg on each of the chains.
+// submit queues a request with one leg on each of the chains, whose client waits for their delivery.
 func (g *testGateway) submit(name string, nonce uint64, chains ...int) {
+	for _, chain := range chains {
+		g.awaited[name] |= protocol.ChainFilterOf(g.network.Genesis.Chains[chain].ChainID)
+	}
+	g.submitPlain(name, nonce, chains...)
+}
+
+// submitPlain is submit for a client that takes its receipt at the commit.
+func (g *testGateway) submitPlain(name string, nonce uint64, chains ...int) {
 	request := &protocol.Request{MaxBlocksAhead: 1}
 	copy(request.ID[:], name)
 	for _, chain := range chains {
@@ -65,22 +79,21 @@ func (g *testGateway) expectReceipts(within time.Duration, want ...string) {
 	if g.run(within); within >= time.Second/2 { // The forwarder would give up a leader that is silent for long.
 		g.hearLeader()
 	}
-	for _, part := range g.parts {
-		answer, repeats, err := g.signer.Answer(part)
+	for _, draft := range g.replies {
+		answer, repeats, err := g.signer.Answer(draft)
 		if err != nil {
 			g.t.Fatal(err)
 		}
-		if answer != nil {
-			g.forwarder.Receive(g.now, g.leader().name, answer)
-		}
+		g.forwarder.Receive(g.now, g.leader().name, answer)
 		if repeats != nil {
 			if answer, err = g.signer.AnswerLate(repeats); err != nil {
 				g.t.Fatal(err)
 			}
-			repeats.Deliver(answer, func(_ string, part any) { g.forwarder.Receive(g.now, g.leader().name, part) })
+			g.forwarder.Receive(g.now, g.leader().name, answer)
 		}
 	}
-	g.parts = nil
+	g.replies = nil
+	g.forwarder.Tick(g.now)
 	var got []string
 	for _, result := range g.forwarder.Flush(g.now) {
 		if result.Outcome.Refusal == refusal.OutcomeUnknown {
@@ -101,6 +114,90 @@ func (g *testGateway) expectReceipts(within time.Duration, want ...string) {
 func (c *cluster) acknowledge(chain int) {
 	leader := c.leader()
 	leader.Receive(c.now, c.network.Genesis.Chains[chain].Name, &protocol.LegsAck{Cursor: leader.book.CommitCursor(chain)})
+	leader.Flush(c.now)
+}
+
+// legsSent returns how many messages of legs have left since the last call.
+func (c *cluster) legsSent() (messages int) {
+	for _, o := range c.outputs {
+		if o.legs != nil {
+			messages++
+		}
+	}
+	c.outputs = nil
+	return messages
+}
+
+// runUntilPing runs until the leader has just pinged the chains.
+func (c *cluster) runUntilPing() {
+	for c.step(); !c.leader().heartbeats.last.Equal(c.now); {
+		c.step()
+	}
+}
+
+// Guarantees: G26.
+func TestAReceiptWaitsForNoChainAndForNoOtherRequestOfItsFrame(t *testing.T) {
+	c := newCluster(t)
+	g := newTestGateway(c)
+	c.loses = func(sent envelope) bool { return sent.to == "ferrow" }
+	g.submit("waiting", 0, 0)
+	g.submitPlain("plain", 1, 0)
+	g.submitPlain("bundle", 2, 0)
+	g.expectReceipts(8*clusterStep, "plain", "bundle")
+	g.expectReceipts(100 * time.Millisecond)
+	c.acknowledge(0)
+	g.expectReceipts(clusterStep, "waiting")
+}
+
+func TestLegsGatherUntilThePingUnlessSomebodyAwaitsThem(t *testing.T) {
+	c := newCluster(t)
+	g := newTestGateway(c)
+	c.runUntilPing()
+	for nonce := range uint64(2) {
+		g.submitPlain("plain", nonce, 0)
+		g.expectReceipts(8*clusterStep, "plain")
+	}
+	if sent := c.legsSent(); sent > 0 {
+		t.Errorf("%d messages of legs have left before the Ping", sent)
+	}
+	if c.runUntilPing(); c.legsSent() != 1 {
+		t.Error("the legs have not left together, with the Ping")
+	}
+	g.submitPlain("plain", 0, 1)
+	g.submit("awaited", 2, 0)
+	if g.expectReceipts(8*clusterStep, "plain"); c.legsSent() != 1 {
+		t.Error("the awaited chain alone should have been sent its legs")
+	}
+}
+
+func TestTheLegsOfAnEVMChainDoNotGather(t *testing.T) {
+	c := newClusterWith(t, func(g *genesis.Genesis) {
+		g.Chains[0].Engine, g.Alloc = genesis.EVM, map[common.Address]*uint256.Int{txtest.Sender: genesis.Ether(1)}
+	}, "a", "b", "c")
+	c.runUntilPing()
+	c.propose()
+	if c.run(8 * clusterStep); c.legsSent() != 1 {
+		t.Error("the leg has not left with its receipt")
+	}
+}
+
+// Guarantees: G22.
+func TestALeaderThatStopsWaitsUntilItsLastLegsHaveArrived(t *testing.T) {
+	c := newCluster(t)
+	leader := c.leader()
+	c.loses = func(sent envelope) bool { return sent.to == "ferrow" }
+	c.propose()
+	c.run(8 * clusterStep)
+	for range 100 {
+		if leader.PrepareToStop() {
+			t.Fatal("the leader may stop, although a chain that is not failing lacks the leg of a receipt")
+		}
+		c.step()
+	}
+	leader.Receive(c.now, "ferrow", &protocol.LegsAck{Cursor: leader.book.CommitCursor(0)})
+	if !leader.PrepareToStop() {
+		t.Error("the leader may not stop once the chain has the leg")
+	}
 }
 
 func TestASlowChainDelaysOnlyTheReceiptsThatNameIt(t *testing.T) {
@@ -151,7 +248,7 @@ func TestNoReceiptLeavesWhileAFailingChainLacksItsLeg(t *testing.T) {
 	g.expectReceipts(time.Second)
 	g.submit("delivered", 0, 0)
 	g.expectReceipts(8*clusterStep, "delivered")
-	g.expectReceipts(deliver.MaxReceiptWait-time.Second, "lacking: unknown")
+	g.expectReceipts(forwarder.UnknownAfter-time.Second, "lacking: unknown")
 
 	g.submit("lacking", 1, 0)
 	g.expectReceipts(time.Second / 2)
@@ -177,33 +274,23 @@ func TestAnOldRepeatWaitsOnlyForItsOwnChains(t *testing.T) {
 	g.expectReceipts(50*time.Millisecond, "other")
 	g.expectReceipts(time.Second)
 	c.acknowledge(0)
-	g.expectReceipts(clusterStep, "lacking", "lacking", "new")
+	g.expectReceipts(clusterStep, "lacking", "new", "lacking")
 }
 
-// One entry ends the waits of two gateways' requests, so the book has both legs before the first reply is made.
-func TestEveryReplyToRequestsThatHaveWaitedAwaitsTheirLegs(t *testing.T) {
+func TestARequestThatHasWaitedInTheBookAwaitsItsLegs(t *testing.T) {
 	c := newCluster(t)
+	g := newTestGateway(c)
 	c.loses = func(sent envelope) bool { return sent.to == "ferrow" }
-	leader := c.leader()
-	for i, nonce := range []uint64{1, 2, 0} {
-		tx := c.transfer(0, nonce)
-		request := &protocol.Request{ID: tx.Hash, Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 1, MayWait: true, MayWaitForGap: true}
-		request.Origin = protocol.Origin{Run: nonce + 1, Number: 1}
-		frame := &protocol.Submit{
-			Epoch: promise.Epoch(leader.Replica.Term()), Incarnation: nonce + 1, Session: 1,
-			Requests: protocol.AppendRequest(nil, request),
-		}
-		c.inFlight = append(c.inFlight, envelope{fmt.Sprint("gateway-", i), leader.name, frame})
-		c.run(8 * clusterStep)
-	}
-	if promises := leader.book.NextSequence() - 1; promises != 3 {
-		t.Fatalf("the book has %d promises", promises)
-	}
-	if left := c.receipts(); left > 0 {
-		t.Errorf("%d of 3 replies have not waited for a chain that has none of their legs", left)
+	tx := c.transfer(0, 1)
+	request := &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 1, MayWait: true, MayWaitForGap: true, AwaitsDelivery: true}
+	g.awaited["waited"] = request.AwaitedChains()
+	g.forwarder.Submit(c.now, protocol.AppendRequest(nil, request), "waited")
+	g.expectReceipts(8 * clusterStep)
+	c.runUntilPing()
+	g.submitPlain("gap", 0, 0)
+	if g.expectReceipts(12*clusterStep, "gap"); c.legsSent() == 0 {
+		t.Error("the legs gather, although a client waits for one")
 	}
 	c.acknowledge(0)
-	if c.step(); c.receipts() != 3 {
-		t.Errorf("%d of 3 replies have left once the chain has their legs", c.receipts())
-	}
+	g.expectReceipts(clusterStep, "waited")
 }

@@ -15,9 +15,8 @@
 //  1. Package intake checks and queues a frame, and passes on an intake.Frame.
 //  2. Package order puts the frame into the log, and has the book decide it once it is committed. It passes on an
 //     order.Batch.
-//  3. Package deliver sends the legs of the new promises to their chains, and passes on a deliver.Batch once they have
-//     arrived.
-//  4. Package answer signs the batch meanwhile, and then answers the gateway.
+//  3. Package answer signs the batch, and answers the gateway.
+//  4. Package deliver sends the legs of the new promises to their chains. No receipt waits for that, unless its client asks.
 //
 // The stages read the book through package book, and learn of the other nodes from the packages chains, settle and
 // epochs. This package only wires them together (sequencer.go), moves between the states (lifecycle.go), hands out the
@@ -30,7 +29,7 @@
 //     all replicas keep the same book.
 //   - A leader does not decide an entry of its own that is late. The leader places the entry anew, and nothing has been
 //     promised until then (G19).
-//   - The legs of a promise reach their chain before its receipt leaves, unless the chain is down or far behind.
+//   - A promise is called delivered only once its chains have its legs on disk, or have sealed their blocks (G22).
 //   - The frames of a gateway's session enter the log in order and without gaps (G12).
 //   - A frame gets its own decisions. The leader checks that, and crashes rather than sign a mismatch.
 //   - After most replicas have restarted, none leads until settlement, every anchor, and all chains or all gateways have

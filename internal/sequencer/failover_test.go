@@ -185,18 +185,6 @@ func TestAFollowerThatStaysBehindHoldsUpAFailover(t *testing.T) {
 	})
 }
 
-func TestAReceiptIsSignedOnlyOnceItsChainHasTheLegs(t *testing.T) {
-	c := newCluster(t)
-	c.loses = isA[*protocol.Legs]
-	open := c.propose()
-	c.run(100 * time.Millisecond)
-	c.expectPromises()
-
-	c.leader().Receive(c.now, "ferrow", &protocol.LegsAck{Cursor: protocol.Cursor{Block: open, Next: 1}})
-	c.step()
-	c.expectPromises(open)
-}
-
 func TestALeaderThatHearsNoFollowerIsReplacedInTime(t *testing.T) {
 	for offset := time.Duration(0); offset < 240*time.Millisecond; offset += 60 * time.Millisecond {
 		c := newCluster(t)
@@ -292,7 +280,7 @@ func TestTheEntriesOfAStallSpanLittleOfTheBooksClock(t *testing.T) {
 // receipts returns how many requests have got a promise.
 func (c *cluster) receipts() (count int) {
 	for _, o := range c.outputs {
-		if o.reply != nil && o.reply.Draft.Decisions.List[0].Batch != nil {
+		if o.reply != nil && o.reply.Decisions.List[0].Batch != nil {
 			count++
 		}
 	}

@@ -29,17 +29,29 @@ func (s *Sequencer) heartbeat() {
 	s.announcer.Announce(leading)
 	if leading {
 		s.leadership.permits.Ask(s.now)
+		s.announceLoad()
 	}
 	report := s.windows.WithPeaks(s.now, s.offer.Measure())
-	report.Anchored = s.tracker.AnchoredHere()
+	report.Anchored = s.outbox.AnchoredHere()
 	s.chains.SendReport(s.now, report, slow)
+	s.streams.StreamGathered()
 	s.chains.Ping(s.now, leading, s.settlement.Height(), s.sequencers(), s.openSlot)
 	if slow || s.service != nil {
 		s.sendGatewayHeartbeats()
 	}
+	if s.service != nil {
+		s.service.notifier.Repeat(s.now)
+	}
 	if slow {
 		s.heartbeats.lastSlow = s.now
 		s.sessions.Forget(s.now, s.host.Gateways())
+	}
+}
+
+// announceLoad tells the followers of a heavy load.
+func (s *Sequencer) announceLoad() {
+	for i := 0; i < len(s.peers) && s.load.Level() > load.SharesNothing; i++ {
+		s.host.Send(s.peers[i], &protocol.Deliveries{Term: s.leadership.term, Level: uint8(s.load.Level())})
 	}
 }
 

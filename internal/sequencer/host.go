@@ -27,11 +27,10 @@ type Host interface {
 	Check(frames [][]byte) *intake.Check
 	// Proposing is given each entry just before it is proposed, with the checks of its frames. It must not keep data.
 	Proposing(at raftlog.EntryID, data []byte, checks []*intake.Check)
-	// Sign may have an answer.Signer prepare a draft, while its legs travel.
+	// Sign may have an answer.Signer prepare a draft, while that waits for an anchor.
 	Sign(*answer.Draft)
-	// Reply sends the Signer's answer to the reply's gateway. A frame's reply may come in parts, which must be answered
-	// in order.
-	Reply(answer.Reply)
+	// Reply sends the Signer's answer to the draft's gateway. Each gateway's answers must leave in order.
+	Reply(*answer.Draft)
 	// Anchor has a promise written to the node's anchor, at once if isAwaited, and returns the last that is durable there.
 	// It asks for a Flush when that changes.
 	Anchor(last protocol.HighestSequence, isAwaited bool) promise.Sequence

@@ -81,7 +81,7 @@ func TestAChainWhoseSocketIsFullDelaysNoReply(t *testing.T) {
 		h.SendLegs(string(config.ChainRole), legs)
 	}
 	frame := intake.Frame{Gateway: "gateway", Submit: new(protocol.Submit)}
-	h.Reply(answer.Reply{Draft: answer.NewDraft(order.Batch{Frame: frame, Decisions: new(admission.Decisions)})})
+	h.Reply(answer.NewDraft(order.Batch{Frame: frame, Decisions: new(admission.Decisions)}))
 	<-replied
 	if queued := h.Transport.QueuedBytes(string(config.ChainRole)); queued > maxQueuedLegBytes+deliver.LegsMessageBytes {
 		t.Errorf("%d bytes wait for the chain", queued)

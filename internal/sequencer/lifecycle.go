@@ -52,16 +52,17 @@ type lifecycle struct {
 	leadership *leadership // nil unless this replica is the Raft leader
 	service    *service    // nil except in Serving and Draining
 	stopping   bool        // set for good by PrepareToStop
+	// lastLegs are those that the chains had yet to acknowledge when the replica last ceased to serve.
+	lastLegs []deliver.AwaitedLegs
 }
 
 // A leadership is the parts that propose and decide entries in one term in which this replica is the Raft leader.
 type leadership struct {
-	term       uint64
-	sharer     *order.Sharer
-	proposer   *order.Proposer
-	permits    *order.Permits
-	decider    *order.Decider
-	deliverers *deliver.Deliverers
+	term     uint64
+	sharer   *order.Sharer
+	proposer *order.Proposer
+	permits  *order.Permits
+	decider  *order.Decider
 
 	hasServed bool
 }
@@ -72,6 +73,7 @@ type service struct {
 	queue    *intake.Queue
 	filler   *order.Filler
 	importer *chains.Importer
+	notifier *deliver.Notifier
 }
 
 // State returns the replica's state. It is derived and not stored, because Raft and settlement can change it with any
@@ -131,7 +133,6 @@ func (s *Sequencer) startLeading() {
 	leader.permits = order.NewPermits(replica, s.permitGiver, host, s.otherSequencers)
 	leader.decider = order.NewDecider(s.keeper, tuning, s.chains, s.settlement, s.windows, s.announcer,
 		leader.sharer, leader.proposer, leader.permits, host.Wake, s.counters.countPlacedAnew)
-	leader.deliverers = deliver.NewDeliverers(s.streams, tuning, host, s.otherSequencers)
 	s.leadership = leader
 	leader.proposer.AllowForLinks()
 	leader.permits.Ask(s.now)
@@ -141,7 +142,6 @@ func (s *Sequencer) startLeading() {
 func (s *Sequencer) stopLeading() {
 	leader := s.leadership
 	leader.decider.Finish()
-	s.streamNewLegs()
 	s.streams.StopLeading()
 	s.leadership = nil
 	s.announcer.Resign(leader.term, leader.proposer.LastProposed())
@@ -196,25 +196,30 @@ func (s *Sequencer) startServing() {
 	if s.book.OverridePending() {
 		filler.BeginWithOverride(s.network.Current())
 	}
-	s.service = &service{epoch: epoch, queue: queue, filler: filler, importer: importer}
+	notifier := deliver.NewNotifier(epoch, s.book, s.tracker, s.settlement, s.host)
+	s.service = &service{epoch: epoch, queue: queue, filler: filler, importer: importer, notifier: notifier}
 	s.windows.SetBookIsComplete(true)
 	s.logger.Info("serving", "epoch", epoch, "nextSequence", s.book.NextSequence())
 }
 
 func (s *Sequencer) stopServing() {
+	if s.service != nil {
+		s.lastLegs = s.tracker.Unacknowledged()
+	}
 	s.service = nil
 	s.windows.SetBookIsComplete(false)
 }
 
 // PrepareToStop prepares the replica for a graceful shutdown: the replica takes no more requests, and hands over the
 // leadership. PrepareToStop reports whether the replica may stop now. A leader or former leader may not stop while one
-// of its entries may have to be placed anew.
+// of its entries may have to be placed anew, or while the legs of its receipts are on their way.
 func (s *Sequencer) PrepareToStop() bool {
 	s.stopping = true
 	if s.eras.IsOverridden() {
 		return true
 	}
-	mayStop := s.Replica.PrepareToStop() && s.outbox.IsEmpty()
+	s.tracker.Refresh()
+	mayStop := s.Replica.PrepareToStop() && s.service == nil && s.outbox.IsEmpty() && !s.tracker.ExpectsSoon(s.now, s.lastLegs)
 	if s.leadership != nil {
 		return mayStop && s.leadership.proposer.LastProposed() <= s.book.Decided().Index
 	}

@@ -28,10 +28,12 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 
 	case *protocol.Pong, *protocol.LegsAck, *protocol.PullLegs, *protocol.Accounts:
 		s.receiveFromChain(from, message)
+		s.noteDeliveries()
 	case *protocol.ChainStatusReport:
 		s.chains.HandleReport(s.now, from, m)
 		s.offer.HandleReport(from, m)
-		s.tracker.NoteAnchoredAtPeer(m.Anchored)
+		s.outbox.NoteAnchoredAtPeer(m.Anchored)
+		s.noteDeliveries()
 		s.windows.LearnPeaks(s.now, m.PricePeaks)
 
 	case *protocol.WantHighestSequence:
@@ -94,6 +96,13 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	}
 }
 
+// noteDeliveries follows each message that may show that a chain has more legs.
+func (s *Sequencer) noteDeliveries() {
+	if s.service != nil {
+		s.service.notifier.NoteNews()
+	}
+}
+
 // receiveFromChain handles a message that only a chain sends.
 func (s *Sequencer) receiveFromChain(from string, message any) {
 	peer := s.chains.Node(from)
@@ -105,7 +114,6 @@ func (s *Sequencer) receiveFromChain(from string, message any) {
 		peer.HandlePong(s.now, m)
 	case *protocol.LegsAck:
 		peer.HandleAck(m)
-		s.streams.HandleAck(peer, m)
 	case *protocol.PullLegs:
 		s.streams.HandlePull(peer, m)
 	case *protocol.Accounts:
@@ -128,7 +136,6 @@ func (s *Sequencer) receiveSharedWork(from string, message any) {
 		s.assistant.HandleConfirmed(m)
 	case *protocol.Deliveries:
 		s.load.Follow(s.now, load.Level(m.Level))
-		s.streams.HandleDeliveries(s.now, from, m)
 	case *protocol.WantCheck:
 		s.assistant.HandleWantCheck(s.now, from, m)
 	}

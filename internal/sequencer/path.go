@@ -3,6 +3,7 @@ package sequencer
 import (
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/sequencer/answer"
@@ -28,11 +29,11 @@ func (s *Sequencer) Flush(now time.Time) {
 	decidedBefore := s.book.Decided().Index
 
 	s.replicate()
-	s.outbox.Release(s.now) // The batches that are ready need not wait for the book.
+	s.outbox.Release() // The batches that are ready need not wait for the book.
 	s.decide()
 	s.advanceAnchor()
 	s.deliver(decidedBefore)
-	s.outbox.Release(s.now)
+	s.outbox.Release()
 
 	s.updateServing()
 	s.propose()
@@ -108,11 +109,15 @@ func (s *Sequencer) frameDecided(at raftlog.EntryID, frame order.LoggedFrame, de
 	}
 }
 
-// prepareAnswer has a batch signed while it waits for its delivery. The outbox then passes it to Host.Reply.
+// prepareAnswer has a batch signed while it waits for an anchor. The outbox then passes it to Host.Reply.
 func (s *Sequencer) prepareAnswer(batch order.Batch) {
 	draft := answer.NewDraft(batch)
-	s.outbox.Add(batch, draft)
+	s.outbox.Add(&draft.Frame, batch.Next, draft)
 	s.host.Sign(draft)
+	if awaited := batch.Submit.AwaitedChains; awaited != 0 {
+		s.streams.Hurry(awaited)
+		s.service.notifier.Await(s.now, batch.Gateway, awaited)
+	}
 }
 
 // entryDecided is part of order.Listener.
@@ -132,21 +137,23 @@ func (s *Sequencer) entryDecided(at raftlog.EntryID, entry *admission.Entry) {
 func (s *Sequencer) advanceAnchor() {
 	if s.Replica.CaughtUp() {
 		s.witnesses.NoteLastPromise()
-		s.tracker.SetAnchoredHere(s.host.Anchor(s.witnesses.Anchor(), s.service != nil || !s.outbox.IsEmpty()))
+		s.outbox.SetAnchoredHere(s.host.Anchor(s.witnesses.Anchor(), s.service != nil || !s.outbox.IsEmpty()))
 	}
 }
 
-// deliver sends the legs of the new promises to their chains. decidedBefore is the index of the last entry that
-// was decided before this Flush.
+// deliver sends the new legs that somebody awaits, and tells the gateways of those that have arrived. decidedBefore is
+// the index of the last entry that was decided before this Flush.
 func (s *Sequencer) deliver(decidedBefore uint64) {
-	s.streamNewLegs()
+	if s.publisher.AwaitsLegs() {
+		s.streams.Hurry(protocol.AllChains)
+	}
+	s.streams.StreamUrgent(s.keeper.TakeChainsWithNewLegs())
+	if s.service != nil {
+		s.service.notifier.Flush(s.now)
+	}
 	if s.book.Decided().Index >= decidedBefore+manyEntries {
-		// Sending so many legs takes about as long as deciding them, and could cost the leadership; see
+		// Answering so many requests takes about as long as deciding them, and could cost the leadership; see
 		// order.Decider.Decide.
 		s.Replica.SendHeartbeats()
 	}
-}
-
-func (s *Sequencer) streamNewLegs() {
-	s.streams.StreamNewLegs(s.keeper.TakeChainsWithNewLegs(), s.outbox.HasNewBatch(s.now))
 }

@@ -47,7 +47,7 @@ func (h *recordingHost) Send(to string, message any) {
 	}
 }
 
-func (h *recordingHost) Reply(r answer.Reply) { h.answered = append(h.answered, r.Draft.Submit) }
+func (h *recordingHost) Reply(r *answer.Draft) { h.answered = append(h.answered, r.Submit) }
 
 func (*recordingHost) Gateways() []string { return []string{"a", "b"} }
 

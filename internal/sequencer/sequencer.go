@@ -64,7 +64,7 @@ type Sequencer struct {
 	keeper      *order.Keeper                  // the book, and the committed entries that it has yet to decide
 	streams     *deliver.Streams               // the legs that have been sent
 	tracker     *deliver.Tracker               // the legs that have arrived
-	outbox      *deliver.Outbox[*answer.Draft] // the batches that wait for their legs to arrive
+	outbox      *deliver.Outbox[*answer.Draft] // the answers that wait for an anchor
 	publisher   *history.Publisher             // which promises may be shown to readers
 
 	lifecycle
@@ -99,10 +99,10 @@ func (s *Sequencer) Attach(replica *raftlog.Replica) {
 	s.announcer = order.NewAnnouncer(s.book, host, s.otherSequencers)
 	s.assistant = order.NewAssistant(s.keeper, host)
 	s.streams = deliver.NewStreams(replica, s.book, host.SendLegs, s.voucherKey.Tag)
-	s.tracker = deliver.NewTracker(s.book, s.chains, tuning)
-	s.outbox = deliver.NewOutbox(s.book, s.tracker, s.settlement, host.Reply)
+	s.tracker = deliver.NewTracker(s.book, s.chains)
+	s.outbox = deliver.NewOutbox(host.Reply)
 	readers, _ := host.(history.Readers)
-	s.publisher = history.NewPublisher(replica, s.book, s.tracker, s.key, tuning, host, s.otherSequencers, readers)
+	s.publisher = history.NewPublisher(replica, s.book, s.tracker, s.outbox.IsAnchored, s.key, tuning, host, s.otherSequencers, readers)
 	s.followBookChains()
 }
 
@@ -166,9 +166,7 @@ func (s *Sequencer) shareWork() {
 	}
 	s.load.WatchLinks(s.now, roundTrip)
 	passed := s.load.Tick(s.now)
-	s.streams.EndStaleDuties(s.now)
 	if s.leadership != nil {
 		s.leadership.sharer.Tick(s.now, passed)
-		s.leadership.deliverers.Update(s.now, s.leadership.sharer.Followers(), s.load.Level(), passed)
 	}
 }

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -18,36 +17,15 @@ import (
 type busyCluster struct {
 	*cluster
 	tx        ethtx.Tx
-	chainHas  protocol.Cursor
-	isLost    func(envelope) bool
-	sentBytes map[string]int // of legs, by sender
-	receipts  int
 	ownChecks int // counts the checks that a leader has run itself
 }
 
 func newBusyCluster(t *testing.T, names ...string) *busyCluster {
-	c := &busyCluster{cluster: newClusterOf(t, names...), isLost: func(envelope) bool { return false }}
+	c := &busyCluster{cluster: newClusterOf(t, names...)}
 	c.tx = c.transfer(0, 0)
 	c.network.Tuning.ShareMiBPerSecond = 1e-12
-	c.loses = c.intercept
 	c.serve(150 * time.Millisecond)
 	return c
-}
-
-// intercept has the first chain acknowledge its legs, and drop those that leave a gap.
-func (c *busyCluster) intercept(sent envelope) (isLost bool) {
-	legs, isLegs := sent.message.(*protocol.Legs)
-	if isLegs {
-		c.sentBytes[sent.from] += protocol.PayloadBytes(legs)
-	}
-	if c.isLost(sent) || (isLegs && (c.chainHas.Compare(legs.After) < 0 || c.chainHas.Compare(legs.End()) >= 0)) {
-		return true
-	}
-	if isLegs {
-		c.chainHas = legs.End()
-		c.inFlight = append(c.inFlight, envelope{sent.to, cmp.Or(legs.Leader, sent.from), &protocol.LegsAck{Cursor: c.chainHas}})
-	}
-	return false
 }
 
 // submit gives the leader a transfer of a new sender, whose check is deferred.
@@ -68,19 +46,15 @@ func (c *busyCluster) submit(isFalse bool) {
 
 // serve runs the load, and returns the longest time without a reply. It first clears the counts.
 func (c *busyCluster) serve(d time.Duration) (gap time.Duration) {
-	c.sentBytes, c.ownChecks = map[string]int{}, 0
-	c.chainHas.Block = max(c.chainHas.Block, 1)
+	c.ownChecks = 0
 	for end, repliedAt := c.now.Add(d), c.now; c.now.Before(end); {
-		replies := len(c.parts)
+		replies := len(c.replies)
 		c.submit(false)
 		c.step()
-		if gap = max(gap, c.now.Sub(repliedAt)); len(c.parts) > replies && c.parts[len(c.parts)-1].Undelivered.IsEmpty() {
+		if gap = max(gap, c.now.Sub(repliedAt)); len(c.replies) > replies {
 			repliedAt = c.now
 		}
-		c.receipts += len(c.promisedBlocks())
-		if c.outputs = nil; c.receipts > int(c.chainHas.Next) {
-			c.t.Fatalf("%d receipts have left, and the chain has %d legs", c.receipts, c.chainHas.Next)
-		}
+		c.outputs = nil
 	}
 	return gap
 }
@@ -89,26 +63,17 @@ func (c *cluster) named(name string) *replica { return c.replicas[name[0]-'a'] }
 
 var threeAndFive = [][]string{{"a", "b", "c"}, {"a", "b", "c", "d", "e"}}
 
-func TestUnderHeavyLoadFollowersDeliverAndCheck(t *testing.T) {
+func TestUnderHeavyLoadFollowersCheck(t *testing.T) {
 	for _, names := range threeAndFive {
 		c := newBusyCluster(t, names...)
 		if gap := c.serve(100 * time.Millisecond); gap > 3*clusterStep || c.ownChecks > 0 {
 			t.Errorf("the longest gap is %v, and the leader has checked %d frames", gap, c.ownChecks)
-		}
-		if len(c.sentBytes) != 1 || c.sentBytes[c.leader().name] > 0 {
-			t.Errorf("the bytes of legs are %v, and %s leads", c.sentBytes, c.leader().name)
 		}
 
 		c.network.Tuning.ShareMiBPerSecond = 1
 		*c.leader().load = *load.NewMeter(c.network) // It would otherwise keep its level for seconds.
 		if gap := c.serve(50 * time.Millisecond); gap > 5*clusterStep {
 			t.Errorf("the end of the sharing left a gap of %v", gap)
-		}
-		c.serve(50 * time.Millisecond)
-		for name, bytes := range c.sentBytes {
-			if bytes > 0 && name != c.leader().name {
-				t.Errorf("%s still sends for the leader under a light load", name)
-			}
 		}
 	}
 }
@@ -127,7 +92,7 @@ func TestAFollowerThatFailsAtItsShareDelaysReceiptsOnlyBriefly(t *testing.T) {
 		{"silent", func(_ *busyCluster, victim *replica) { victim.dead = true }, 30 * ms},
 		{"stalled", func(_ *busyCluster, victim *replica) { victim.slow = true }, 8 * ms},
 		{"cut off from the chains", func(c *busyCluster, victim *replica) {
-			c.isLost = func(sent envelope) bool {
+			c.loses = func(sent envelope) bool {
 				return sent.from == victim.name && c.network.Genesis.ChainByName(sent.to) >= 0
 			}
 		}, 30 * ms},
@@ -146,9 +111,6 @@ func TestAFollowerThatFailsAtItsShareDelaysReceiptsOnlyBriefly(t *testing.T) {
 					}
 					if gap := c.serve(50 * ms); gap > 3*clusterStep || !leader.Replica.LeadsIn(term) {
 						t.Errorf("later the longest gap is %v, in term %d after %d", gap, c.leader().Replica.Term(), term)
-					}
-					if sent := c.sentBytes[leader.name]; sent > 0 {
-						t.Errorf("the leader has sent %d bytes of legs, although a follower could", sent)
 					}
 					for _, r := range c.replicas {
 						if behind := leader.Replica.Position().Last.Index - r.Replica.Position().Last.Index; !r.dead && !r.slow && behind > 10 {

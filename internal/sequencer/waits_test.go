@@ -26,7 +26,7 @@ func (c *cluster) submitWith(r protocol.Request) {
 func (c *cluster) lastDecision() (decision admission.Decision) {
 	for _, o := range c.outputs {
 		if o.reply != nil {
-			decision = o.reply.Draft.Decisions.List[0]
+			decision = o.reply.Decisions.List[0]
 		}
 	}
 	return decision

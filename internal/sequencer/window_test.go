@@ -126,9 +126,9 @@ func TestALegThatMissedItsBlockStopsItsSenderAfterAStallOfAnyLength(t *testing.T
 		c.run(24 * time.Second)
 		c.stalled = false
 		c.run(time.Second)
-		reply := c.parts[len(c.parts)-1]
-		if got := reply.Draft.Decisions.List[0].Refusal; reply.Draft.Submit.Frame != 1 || got != want {
-			t.Errorf("with %d legs in the block, frame %d got %v, want %v", included, reply.Draft.Submit.Frame, got, want)
+		reply := c.replies[len(c.replies)-1]
+		if got := reply.Decisions.List[0].Refusal; reply.Submit.Frame != 1 || got != want {
+			t.Errorf("with %d legs in the block, frame %d got %v, want %v", included, reply.Submit.Frame, got, want)
 		}
 	}
 }
@@ -149,9 +149,9 @@ func TestALateLegWhoseBlockWaitsForItDoesNotStopItsSender(t *testing.T) {
 	c.run(200 * time.Millisecond)
 	c.propose()
 	c.run(200 * time.Millisecond)
-	reply := c.parts[len(c.parts)-1]
-	if got := reply.Draft.Decisions.List[0].Refusal; reply.Draft.Submit.Frame != 1 || got != refusal.None {
-		t.Errorf("frame %d got %v", reply.Draft.Submit.Frame, got)
+	reply := c.replies[len(c.replies)-1]
+	if got := reply.Decisions.List[0].Refusal; reply.Submit.Frame != 1 || got != refusal.None {
+		t.Errorf("frame %d got %v", reply.Submit.Frame, got)
 	}
 }
 
@@ -170,7 +170,7 @@ func TestHeldRequestsAreNotPromisedAgainstEscrowThatLeftDuringAStall(t *testing.
 	c.run(24 * time.Second)
 	c.stalled = false
 	c.run(time.Second)
-	if got := c.parts[0].Draft.Decisions.List[0].Refusal; got != refusal.Unavailable {
+	if got := c.replies[0].Decisions.List[0].Refusal; got != refusal.Unavailable {
 		t.Errorf("with an empty escrow, the held request got the refusal %q", got)
 	}
 }

@@ -6,10 +6,9 @@
   landed later (G11).
 - **Cause:** The gateway then knew only the nonce after the shown blocks. Since seals wait for the sequencers, promised
   legs stay unshown throughout an outage.
-- **Fix:** It asks the chain for the legs that it holds. Those include every leg that has a receipt.
-- **Cost:** One more read for such a refusal.
-- **Test:** `TestTheExpectedNonceCountsPromisesWhileNoLeaderAnswers`, `TestTheHeldNonceCountsLegsThatAreNotShownYet` and
-  `TestNoNonceIsExpectedWhileNobodySaysWhichArePromised`.
+- **Fix:** The refusal has no `expectedNonce` unless the leader has said which it is. Until release 6 the gateway asked the
+  chain for the legs that it holds, but a receipt [no longer waits for those](../receipt-at-the-commit.md).
+- **Test:** `TestNoNonceIsExpectedWhileNoLeaderSaysWhichArePromised`.
 - **Checked again:** A first version asked one node of the chain, and an independent check showed that only its twin may
   have the legs. Both are asked now. Nodes of release 4 cannot tell.
 - **Later:** A node that did not answer counted for nothing. The refusal now has no `expectedNonce` unless the leader, or every

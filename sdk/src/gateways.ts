@@ -303,6 +303,6 @@ function checkOptions(network: Network, receipt: Receipt, options: Options, belo
 /** Returns the copies of a call that asks for an earlier call's limits, as those were given or as they were sent. */
 function asRepeatOf(earlier: SentCopies | undefined, asked: Options): SentCopies | undefined {
   if (!earlier || !(haveSameLimits(asked, earlier.asked) || haveSameLimits(asked, earlier.sent))) return undefined
-  const { minPenalty, penalty, beneficiary } = asked
-  return { ...earlier, sent: { ...earlier.sent, minPenalty, penalty, beneficiary } }
+  const { minPenalty, penalty, beneficiary, waitFor } = asked
+  return { ...earlier, sent: { ...earlier.sent, minPenalty, penalty, beneficiary, waitFor } }
 }

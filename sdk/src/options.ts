@@ -42,6 +42,14 @@ export type Options = {
   beneficiary?: Address
   /** Part of the request ID. Use a new salt to get a new promise for transactions whose promise was broken. */
   salt?: Hash
+  /**
+   * When the receipt comes. At `committed`, most sequencers have the request on disk. At `delivered`, the chains have the
+   * legs too, and so honor the promise even if all sequencers vanish. While a chain is slow or down, such a request waits,
+   * and may end in `outcome_unknown` although it has a promise.
+   *
+   * @default 'committed'
+   */
+  waitFor?: 'committed' | 'delivered'
 }
 
 /** A request for one promise that covers 1 to 16 signed transactions, on any of the chains. */
@@ -118,6 +126,10 @@ export function cloneOptions(options: Options): Options {
       return parseData(value, 20)
     },
     salt: (value) => parseData(value),
+    waitFor: (value) => {
+      if (value !== 'committed' && value !== 'delivered') throw new RangeError("it must be 'committed' or 'delivered'")
+      return value
+    },
   })
   if (clone.penalty && clone.minPenalty === 0n) clone.minPenalty = 1n
   return clone

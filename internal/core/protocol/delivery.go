@@ -111,7 +111,7 @@ type Legs struct {
 	PeakGasLimit uint64 `pb:"45"`
 	// VoucherTag makes a Voucher of Sequence and Basis.
 	VoucherTag []byte `pb:"65"`
-	// Leader is set, with Leading, by a follower that streams in that leader's place. The leader gets the LegsAck.
+	// Leader is set, with Leading, by a follower of release 5 that streams in that leader's place. The leader gets the LegsAck.
 	Leader string `pb:"90"`
 }
 

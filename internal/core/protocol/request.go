@@ -51,6 +51,8 @@ type Request struct {
 	ClosedUntilMs uint64
 	// NamesBlocksAhead means that the client has chosen MaxBlocksAhead. It stays in the gateway.
 	NamesBlocksAhead bool
+	// AwaitsDelivery means that the client wants its receipt only once the chains have the legs. It stays in the gateway.
+	AwaitsDelivery bool
 	// TakesAnyPenalty means that the request names a MinPenalty of zero.
 	TakesAnyPenalty bool
 
@@ -109,6 +111,14 @@ func (r *Request) DeriveID() common.Hash {
 		hashes[i] = r.Txs[i].Hash
 	}
 	return promise.RequestID(hashes, r.Salt)
+}
+
+// AwaitedChains returns the request's part of Submit.AwaitedChains.
+func (r *Request) AwaitedChains() (chains ChainFilter) {
+	for i := 0; i < len(r.Txs) && r.AwaitsDelivery; i++ {
+		chains |= ChainFilterOf(r.Txs[i].ChainID)
+	}
+	return chains
 }
 
 // NamesFirstBlock reports whether the request has a lowest acceptable block on any chain.

@@ -17,7 +17,7 @@ var releaseRoutes = []Route{
 // Released, and sends each new one for a while.
 type WantReleases struct{}
 
-// Released says that the receipts of all promises up to a decided entry may leave.
+// Released says that the chains have the legs of all promises up to a decided entry, or are failing.
 type Released struct {
 	Through Decided `pb:"1"`
 }

@@ -38,18 +38,11 @@ type Confirmed struct {
 	Term  uint64 `pb:"2"`
 }
 
-// Deliveries lists all the chains' nodes to which a follower is to stream legs for the leader of Term. The leader
-// repeats it in each heartbeat interval while it shares any work.
+// Deliveries tells a follower how much work the leader of Term shares. The leader repeats it in each heartbeat interval
+// while it shares any.
 type Deliveries struct {
-	Term  uint64     `pb:"1"`
-	Nodes []Delivery `pb:"2"`
-	Level uint8      `pb:"3"` // how much of its work the leader shares
-}
-
-// A Delivery names a chain's node, and the end of the legs that it has acknowledged.
-type Delivery struct {
-	Node string `pb:"1"`
-	From Cursor `pb:"2"`
+	Term  uint64 `pb:"1"`
+	Level uint8  `pb:"3"`
 }
 
 // WantCheck asks a follower to check the senders in an entry, once it has the entry.

@@ -14,6 +14,7 @@ var submissionRoutes = []Route{
 	{2, Submit{}, gateway, sequencer},
 	{3, Answer{}, sequencer, gateway},
 	{24, HeartbeatAck{}, gateway, sequencer},
+	{400, Delivered{}, sequencer, gateway},
 }
 
 // Heartbeat goes regularly from each sequencer to each gateway. A gateway submits to the leader with the highest epoch.
@@ -104,6 +105,35 @@ type Submit struct {
 	// GivenUpAtMs, unless it is 0, is a time on the leader's clock by which the gateway has given up the frame. The leader
 	// drops a frame that comes later, because its clients may have been refused elsewhere since.
 	GivenUpAtMs uint64 `pb:"185"`
+	// AwaitedChains are those of the requests whose clients wait for the delivery of their legs. The leader sends those
+	// legs at once, and keeps the gateway informed with Delivered.
+	AwaitedChains ChainFilter `pb:"400"`
+}
+
+// A ChainFilter is a set of chain IDs that may seem to have more members than it was given. The zero value is empty.
+type ChainFilter uint64
+
+// AllChains is the ChainFilter that has every chain.
+const AllChains = ^ChainFilter(0)
+
+// ChainFilterOf returns the filter that has one chain.
+func ChainFilterOf(chainID uint64) ChainFilter { return 1 << (chainID % 64) }
+
+// MayHave reports false only for a chain that is not in the set.
+func (f ChainFilter) MayHave(chainID uint64) bool { return f&ChainFilterOf(chainID) != 0 }
+
+// Delivered tells a gateway how far some chains have their legs on disk. The leader sends it when that changes, and with
+// each Heartbeat, for some seconds after a Submit with AwaitedChains.
+type Delivered struct {
+	Epoch            promise.Epoch   `pb:"1"`
+	Chains           []DeliveredLegs `pb:"2"`
+	SettlementHeight uint64          `pb:"3"` // the highest that the leader knows
+}
+
+// DeliveredLegs says that a chain has the legs before a cursor, or has sealed their blocks.
+type DeliveredLegs struct {
+	ChainID uint64 `pb:"1"`
+	End     Cursor `pb:"2"`
 }
 
 // Answer gives an outcome for each request of a frame, once the frame is committed. The leader may join the session's
@@ -111,8 +141,8 @@ type Submit struct {
 //
 // A request that already has an old promise needs that promise's batch to be signed again, which is costly. Such a
 // request's outcome is Deferred, so that it delays no other. A second Answer, with Late set, has only those outcomes.
-// A receipt whose chain is slow to acknowledge its legs is Deferred too. A Late answer may defer some of its outcomes
-// again, and the next has only those. Late here has nothing to do with a late entry.
+// A Late answer of release 5 may defer some of its outcomes again, and the next has only those.
+// Late here has nothing to do with a late entry.
 //
 // A request that waits in the book gets a ticket in place of its outcome. The outcome follows in an Answer that names
 // the ticket, and that stands for a frame of its own from then on. It counts only in the session of the ticket, because
@@ -133,6 +163,8 @@ type Answer struct {
 	IsRevised bool `pb:"9"`
 	// Basis covers the promises of a frame's first answer, and of its late ones.
 	Basis Basis `pb:"164"`
+	// MayBeUndelivered says that the chains may lack the legs of these promises. Release 5 answered only once they had them.
+	MayBeUndelivered bool `pb:"400"`
 }
 
 // FirstWaitedFrame is the lowest Frame of an Answer with Tickets. No session sends that many frames.

@@ -120,6 +120,8 @@ func (f *Forwarder[T]) finishFrame(now time.Time, frame sentFrame[T], m *protoco
 			f.noteWaiting(now, frame.requests[i-expiredCount], &outcome)
 		case isUndoable(&frame.requests[i-expiredCount], &outcome, m):
 			f.undoable = append(f.undoable, undoableRefusal[T]{frame.requests[i-expiredCount], outcome, m.Unheld})
+		case m.MayBeUndelivered && len(outcome.Statement) > 0 && f.awaitedChains(frame.requests[i-expiredCount:][:1]) != 0:
+			f.finishOnceDelivered(frame.requests[i-expiredCount], outcome, m.Batches)
 		default:
 			f.finish(frame.requests[i-expiredCount], outcome, m.Batches)
 		}

@@ -7,7 +7,7 @@
 // because a request that was already admitted gets the same promise.
 //
 // The leader may defer the outcome of a request that repeats an old promise, because that promise's batch must be
-// signed again, or a receipt that names a slow chain. Such an outcome follows in a late answer (see protocol.Answer).
+// signed again. Such an outcome follows in a late answer (see protocol.Answer).
 package forwarder
 
 import (
@@ -35,7 +35,7 @@ const (
 // Every request ends in exactly one Result. Until the leader has decided a request, the request is in inFlight,
 // toResend or unsent. Those three lists, read one after another, are in the order of the calls to Submit, so requests
 // mostly expire from their fronts; see sweep. A fourth list, deferred, holds requests that are decided and wait for a
-// late answer. A request that waits in the book is in waiting.
+// late answer. A request that waits in the book is in waiting, and one whose receipt waits for its legs in undelivered.
 type Forwarder[T any] struct {
 	// EagerFrames is how many frames may be in flight before the next one must be full. Only tests change it.
 	EagerFrames int
@@ -44,6 +44,8 @@ type Forwarder[T any] struct {
 	IsAbandoned func(tag *T) bool
 	// HintsOf, if set, returns a request's part of protocol.Submit.Hints.
 	HintsOf func(tag *T) []byte
+	// AwaitedChains, if set, returns protocol.Request.AwaitedChains.
+	AwaitedChains func(tag *T) protocol.ChainFilter
 
 	sender protocol.Sender
 	// incarnation distinguishes this start of the gateway from earlier ones, whose answers must be ignored.
@@ -92,6 +94,9 @@ type Forwarder[T any] struct {
 	shortUnsent [32]request[T]
 	// undoable holds the requests whose refusals wait for settlement; see undoable.go.
 	undoable []undoableRefusal[T]
+	// undelivered holds the receipts that wait for deliveries to cover them; see delivery.go.
+	undelivered []heldReceipt[T]
+	deliveries  deliveries
 	// sweptAt is when all these were last searched for expired requests.
 	sweptAt time.Time
 	// backlog is the number of requests in all the places above.
@@ -174,6 +179,8 @@ func (f *Forwarder[T]) Receive(now time.Time, from string, message any) {
 		f.receiveHeartbeat(now, from, m)
 	case *protocol.Answer:
 		f.receiveAnswer(now, m)
+	case *protocol.Delivered:
+		f.receiveDelivered(from, m)
 	case *protocol.Disconnected:
 		if from == f.leader {
 			f.loseLeader()

@@ -59,7 +59,7 @@ func (f *Forwarder[T]) loseLeader() {
 
 // newSession stops waiting for the current session's answers, and queues the unanswered requests to be sent first.
 func (f *Forwarder[T]) newSession() {
-	unanswered := f.takeAllWaiting()
+	unanswered := append(f.takeAllWaiting(), f.takeUndelivered()...)
 	for _, frame := range slices.Concat(f.deferred, f.inFlight) {
 		unanswered = append(unanswered, frame.requests...)
 	}

@@ -107,7 +107,7 @@ func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
 	f.inFlight = append(f.inFlight, frame)
 	f.sender.Send(f.leader, &protocol.Submit{
 		Incarnation: f.incarnation, Session: f.session, Frame: f.nextFrame, Epoch: f.epoch, Requests: data,
-		Hints: f.joinHints(requests), GivenUpAtMs: f.givenUpAtMs(&frame),
+		Hints: f.joinHints(requests), GivenUpAtMs: f.givenUpAtMs(&frame), AwaitedChains: f.awaitedChains(requests),
 	})
 	f.nextFrame++
 }

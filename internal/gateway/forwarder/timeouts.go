@@ -49,6 +49,7 @@ func (f *Forwarder[T]) Tick(now time.Time) {
 		f.sweptAt = now
 		f.sweepFrames(now.Add(-UnknownAfter))
 		f.sweepWaiting(now.Add(-UnknownAfter))
+		f.expireUndelivered(now.Add(-UnknownAfter))
 		f.expireRefusals(now.Add(-UnknownAfter))
 		f.sweep(&f.toResend, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
 		f.sweep(&f.unsent, now.Add(-UnavailableAfter), refusal.Unavailable)

@@ -3,7 +3,6 @@ package resolver
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -11,7 +10,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -186,22 +184,6 @@ func (c chain) fateOf(ctx context.Context, tx *ethtx.Tx, mayBeOnItsWay bool) (Fa
 		return Landed, nil
 	}
 	return fate, err
-}
-
-// heldNonce returns the nonce after a sender's legs that the chain holds, if all its nodes say. Either may be the only one
-// with a leg. It stands in for a silent leader, since no receipt leaves before its chains have the legs.
-func (c chain) heldNonce(ctx context.Context, sender common.Address) (next uint64, isKnown bool) {
-	if !c.hasNodes() {
-		return 0, false
-	}
-	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
-	defer cancel()
-	urls := c.net.ChainURLs(c.rules.Chains[c.index].Name)()
-	held, errs := make([]hexutil.Uint64, len(urls)), make([]error, len(urls))
-	InParallel(ctx, len(urls), func(ctx context.Context, i int) {
-		errs[i] = jsonrpc.Call(ctx, urls[i], &held[i], "keelhaul_getHeldNonce", sender)
-	})
-	return uint64(slices.Max(append(held, 0))), len(urls) > 0 && errors.Join(errs...) == nil
 }
 
 // nextNonce returns a sender's next nonce after the shown blocks.

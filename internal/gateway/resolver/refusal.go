@@ -199,12 +199,8 @@ func (r *Resolver) checkLeg(ctx context.Context, f *Refusal, i int) (isKnown boo
 		detail = fmt.Sprintf("a block has used the nonce of txs[%d]", i)
 	}
 	tooLow := &refusal.Error{Reason: refusal.NonceTooLow, Detail: detail, ChainID: tx.ChainID, ExpectedNonce: promisedNext}
-	if promisedNext <= tx.Nonce { // The leader has not said.
-		var isKnown bool
-		tooLow.ExpectedNonce, isKnown = c.heldNonce(ctx, tx.From)
-		// A chain that lacks this nonce lacks a leg that is on its way. So may one whose sender is recovering.
-		tooLow.NonceUnknown = !isKnown || tooLow.ExpectedNonce <= tx.Nonce || f.Nonces == protocol.NoncesUnsettled
-	}
+	// Only the leader knows the next nonce, since a chain may lack the legs of the last receipts.
+	tooLow.NonceUnknown = promisedNext <= tx.Nonce
 	tooLow.ExpectedNonce = max(tooLow.ExpectedNonce, landedNext)
 	return true, tooLow
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
-// maxUnsignedDrafts bounds the drafts that wait for a signing goroutine. Any other is signed when it is delivered.
+// maxUnsignedDrafts bounds the drafts that wait for a signing goroutine. Any other is signed when it leaves.
 const maxUnsignedDrafts = 1024
 
 // An Answerer signs and sends a real node's answers, off the event loop.
@@ -51,14 +51,14 @@ func (a *Answerer) signDrafts(ctx context.Context) {
 	for {
 		select {
 		case draft := <-a.unsigned:
-			a.signer.Prepare(draft)
+			_, _, _ = a.signer.Answer(draft) // Reply reports the error.
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// Sign has a draft signed while its legs travel. It never blocks.
+// Sign has a draft signed while it waits for an anchor. It never blocks.
 func (a *Answerer) Sign(draft *Draft) {
 	draft.admittedAt = time.Now()
 	select {
@@ -67,38 +67,28 @@ func (a *Answerer) Sign(draft *Draft) {
 	}
 }
 
-// Reply answers a reply at once if that is next to no work, and otherwise queues it. It never blocks.
-func (a *Answerer) Reply(reply Reply) {
-	queued := queuedReply{reply, time.Now()}
-	isReady := reply.Draft.rest.isSigned.Load() && reply.Undelivered.IsEmpty()
-	if isReady && a.replies.isIdle(reply.Draft.Gateway) {
+// Reply sends a draft's answer at once if that is next to no work, and otherwise queues it. It never blocks.
+func (a *Answerer) Reply(draft *Draft) {
+	queued := queuedReply{draft, time.Now()}
+	if draft.isSigned.Load() && a.replies.isIdle(draft.Gateway) {
 		a.answer(queued)
 	} else {
 		a.replies.add(queued)
 	}
 }
 
-// answer sends a reply's answer to the gateway. Unless the reply is ready, it runs on a goroutine of replyQueues.
+// answer sends a draft's answer to the gateway. Unless the draft is signed, it runs on a goroutine of replyQueues.
 func (a *Answerer) answer(reply queuedReply) {
-	repeats, err := a.postPart(reply.Reply)
+	answer, repeats, err := a.signer.Answer(reply.Draft)
 	if err != nil {
 		a.fail(err)
 		return
 	}
+	a.post(reply.Gateway, answer)
 	if repeats != nil {
 		a.repeats.add(time.Now(), repeats)
 	}
-	if !reply.IsFollowUp && !reply.Draft.EndsWaits() {
+	if !reply.EndsWaits() {
 		a.stages.observe(reply.Draft, reply.releasedAt)
 	}
-}
-
-func (a *Answerer) postPart(reply Reply) (*Repeats, error) {
-	reply.Draft.rest.sending.Lock()
-	defer reply.Draft.rest.sending.Unlock()
-	answer, repeats, err := a.signer.Answer(reply)
-	if answer != nil {
-		a.post(reply.Draft.Gateway, answer)
-	}
-	return repeats, err
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
-	"github.com/keelhaul/keelhaul/internal/sequencer/deliver"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -18,8 +17,9 @@ import (
 // The limits below therefore let such a burst through, and only a flood reaches them.
 // See journal/retries-and-lost-legs.md.
 const (
-	// maxRepeatWait is how long a repeat may wait in the queue.
-	maxRepeatWait = deliver.MaxReceiptWait
+	// maxRepeatWait is how long a repeat may wait in the queue. A gateway gives up after 5 s, and the request has
+	// already spent some of that time in the log.
+	maxRepeatWait = 4500 * time.Millisecond
 	// maxHeavyWait is the same for a client that has many there. The queue then stays short enough for the others.
 	maxHeavyWait = 4 * time.Second
 	// The queue's memory is bounded by its number of requests, which is ten seconds of full load, and by its number of
@@ -38,7 +38,6 @@ type Repeats struct {
 	submit  protocol.Submit // without its requests
 	archive *admission.Archive
 	list    []repeat
-	rest    *restOfAnswer
 }
 
 // A repeat is a request that the book refused, and the promise that it most likely got before.
@@ -50,22 +49,9 @@ type repeat struct {
 }
 
 func newRepeats(draft *Draft, list []repeat) *Repeats {
-	repeats := &Repeats{Gateway: draft.Gateway, submit: *draft.Submit, archive: draft.Decisions.Archive, list: list, rest: draft.rest}
+	repeats := &Repeats{Gateway: draft.Gateway, submit: *draft.Submit, archive: draft.Decisions.Archive, list: list}
 	repeats.submit.Requests = nil
 	return repeats
-}
-
-// Deliver sends the late answer. A receipt whose chain still lacks its leg is left to a later part of the reply.
-func (r *Repeats) Deliver(late *protocol.Answer, send func(to string, message any)) {
-	if r.rest != nil {
-		r.rest.sending.Lock()
-		defer r.rest.sending.Unlock()
-		r.rest.fill(late)
-		late = r.rest.takePart()
-	}
-	if late != nil {
-		send(r.Gateway, late)
-	}
 }
 
 // A repeatQueue gives Repeats their late answers. Its goroutines are fewer than the cores, so however many old
@@ -128,7 +114,7 @@ func (q *repeatQueue) answer(now time.Time, next queuedRepeats) error {
 	if err != nil {
 		return err
 	}
-	next.Deliver(answer, q.sender.Send)
+	q.sender.Send(next.Gateway, answer)
 	return nil
 }
 
@@ -138,7 +124,7 @@ func (q *repeatQueue) decline(repeats *Repeats) {
 	answer := newAnswer(&repeats.submit, 0)
 	answer.Late = true
 	answer.Outcomes = slices.Repeat([]protocol.Outcome{{Refusal: refusal.OutcomeUnknown}}, len(repeats.list))
-	repeats.Deliver(answer.Answer, q.sender.Send)
+	q.sender.Send(repeats.Gateway, answer.Answer)
 }
 
 // AnswerLate builds the late answer, which is the second answer to a frame and holds the deferred outcomes. (A late

@@ -127,15 +127,12 @@ func (o *outage) apply(entry admission.Entry) (last *admission.Decisions) {
 	return last
 }
 
-// answer applies the requests as one frame, and has a signer answer them. Its Repeats may be queued many times.
+// answer applies the requests as one frame, and has a signer answer them.
 func (o *outage) answer(signer *Signer, requests [][]byte) (*protocol.Answer, *Repeats) {
 	decisions := o.apply(admission.Entry{Frames: [][]byte{slices.Concat(requests...)}})
 	draft := NewDraft(order.Batch{Frame: intake.Frame{Submit: &protocol.Submit{}}, Decisions: decisions})
-	answer, repeats, err := signer.Answer(Reply{Draft: draft})
+	answer, repeats, err := signer.Answer(draft)
 	o.check(err)
-	if repeats != nil {
-		repeats.rest = nil
-	}
 	return answer, repeats
 }
 

@@ -5,18 +5,13 @@ import (
 	"time"
 )
 
-const (
-	// maxQueuedReplies bounds the waiting replies of one gateway, which has at most some dozens of frames in flight.
-	// Replies beyond the bound are dropped, and the gateway sends their requests again.
-	maxQueuedReplies = 256
-	// maxQueuedParts is the bound if the later parts of replies are counted too. When a slow chain catches up, it
-	// releases a part of every frame of the last Tuning.LagLimit at once.
-	maxQueuedParts = 8192
-)
+// maxQueuedReplies bounds the waiting replies of one gateway, which has at most some dozens of frames in flight.
+// Replies beyond the bound are dropped, and the gateway sends their requests again.
+const maxQueuedReplies = 256
 
 // A queuedReply is a reply, and when the outbox released it.
 type queuedReply struct {
-	Reply
+	*Draft
 	releasedAt time.Time
 }
 
@@ -42,7 +37,7 @@ func (q *replyQueues) add(reply queuedReply) {
 		}
 		q.waiting[reply.Draft.Gateway] = nil
 		go q.run(reply)
-	case hasRoom(waiting, reply):
+	case len(waiting) < maxQueuedReplies:
 		q.waiting[reply.Draft.Gateway] = append(waiting, reply)
 	}
 }
@@ -53,23 +48,6 @@ func (q *replyQueues) isIdle(gateway string) bool {
 	defer q.mu.Unlock()
 	_, running := q.waiting[gateway]
 	return !running
-}
-
-// hasRoom reports whether a queue may take another reply.
-func hasRoom(waiting []queuedReply, reply queuedReply) bool {
-	if len(waiting) >= maxQueuedParts {
-		return false
-	}
-	if reply.IsFollowUp || len(waiting) < maxQueuedReplies {
-		return true
-	}
-	frames := 0
-	for _, earlier := range waiting {
-		if !earlier.IsFollowUp {
-			frames++
-		}
-	}
-	return frames < maxQueuedReplies
 }
 
 // run answers a reply, and then the gateway's other replies until the queue is empty.

@@ -1,7 +1,6 @@
 package answer
 
 import (
-	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -24,7 +23,7 @@ func TestAGatewaysRepliesAreBoundedInOrderAndHoldUpNoOthers(t *testing.T) {
 		}}
 		add := func(gateway string, frame uint64) {
 			batch := order.Batch{Frame: intake.Frame{Gateway: gateway, Submit: &protocol.Submit{Frame: frame}}}
-			queues.add(queuedReply{Reply: Reply{Draft: NewDraft(batch)}})
+			queues.add(queuedReply{Draft: NewDraft(batch)})
 		}
 		for frame := range uint64(2 * maxQueuedReplies) {
 			add("slow", frame)
@@ -46,12 +45,4 @@ func TestAGatewaysRepliesAreBoundedInOrderAndHoldUpNoOthers(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestABurstOfLaterPartsCrowdsOutNoReply(t *testing.T) {
-	followUp, first := queuedReply{Reply: Reply{IsFollowUp: true}}, queuedReply{}
-	burst := slices.Repeat([]queuedReply{followUp}, 4*maxQueuedReplies)
-	if !hasRoom(burst, followUp) || !hasRoom(burst, first) {
-		t.Error("a reply is dropped")
-	}
 }

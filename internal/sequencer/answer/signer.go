@@ -53,29 +53,13 @@ func (t *signedTree) Statements() []byte { return t.source.Statements() }
 // again, its outcome is deferred: it is left to a second answer, the late answer. Answer then also returns those
 // requests as Repeats, whose late answer must be sent after this answer.
 //
-// For a part of a reply, the receipts that name an awaited chain are deferred too, and the Repeats come with the first
-// part. The answer is nil if the part has nothing new.
-func (s *Signer) Answer(reply Reply) (*protocol.Answer, *Repeats, error) {
-	rest := reply.Draft.rest
-	if s.Prepare(reply.Draft); rest.err != nil {
-		return nil, nil, rest.err
-	}
-	if rest.isSent.Load() {
-		return nil, nil, nil
-	}
-	repeats := rest.repeats
-	rest.repeats, rest.undelivered = nil, reply.Undelivered
-	return rest.takePart(), repeats, nil
-}
-
-// Prepare does the costly part of Answer in advance, at most once for a draft. The signature stays in this process
-// until its batch is delivered.
-func (s *Signer) Prepare(draft *Draft) {
-	rest := draft.rest
-	rest.signing.Do(func() {
-		rest.answer, rest.repeats, rest.err = s.wholeAnswer(draft)
-		rest.isSigned.Store(true)
+// Only the first call for a draft does any work, so a draft can be signed before it may leave.
+func (s *Signer) Answer(draft *Draft) (*protocol.Answer, *Repeats, error) {
+	draft.signing.Do(func() {
+		draft.answer, draft.repeats, draft.err = s.wholeAnswer(draft)
+		draft.isSigned.Store(true)
 	})
+	return draft.answer, draft.repeats, draft.err
 }
 
 func (s *Signer) wholeAnswer(draft *Draft) (*protocol.Answer, *Repeats, error) {
@@ -129,6 +113,7 @@ type answerBuilder struct {
 func newAnswer(m *protocol.Submit, outcomes int) *answerBuilder {
 	return &answerBuilder{Answer: &protocol.Answer{
 		Incarnation: m.Incarnation, Session: m.Session, Frame: m.Frame, Outcomes: make([]protocol.Outcome, 0, outcomes),
+		MayBeUndelivered: true,
 	}}
 }
 

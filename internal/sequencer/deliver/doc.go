@@ -1,9 +1,7 @@
-// Package deliver is the third stage of a request's path. It takes the legs of each order.Batch to their chains, and
-// turns it into a Batch of its own, whose answer may leave. Package answer takes those.
+// Package deliver takes the legs of decided promises to their chains. It lies beside the path of a request: a receipt
+// leaves at the commit, since the legs are then on a majority of disks, and their blocks wait for them.
 //
-//   - Streams send the legs. Any replica can, since every book has them. Under heavy load, Deliverers leave that to
-//     followers.
-//   - A Tracker knows which legs have arrived, and which promises are in an anchor.
-//   - An Outbox holds each batch back until the Tracker clears it (G22). A slow chain delays only its own receipts
-//     (G26).
+//   - Streams send the legs. Any replica can, since every book has them.
+//   - A Tracker knows which legs have arrived.
+//   - A Notifier tells that to the gateways whose clients wait for it (G22).
 package deliver

@@ -1,11 +1,9 @@
 package deliver
 
 import (
-	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/sequencer/book"
 	"github.com/keelhaul/keelhaul/internal/sequencer/chains"
@@ -13,46 +11,35 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// New legs gather until the replica's next Ping, because a chain verifies and fsyncs many together far more cheaply, and
+// its fsyncs slow those of the log. They leave at once for an EVM chain, which executes each leg as it arrives, and for a
+// chain whose delivery somebody awaits.
+
 const (
 	// LegsMessageBytes is the approximate limit on one message of legs. A chain that is behind gets one message in each
 	// call of Tick, so this size also sets the rate at which the chain catches up.
 	LegsMessageBytes = 512 << 10
-	// smallBacklogBytes is the largest backlog of unsent legs that is sent without waiting for a tick, so that the legs
-	// leave before the receipts.
-	smallBacklogBytes = 256 << 10
 	// maxNewLegMessages bounds what one Flush sends a chain. The bound covers all that the log can have had in flight.
 	maxNewLegMessages = 2 * load.MaxWindowBytes / LegsMessageBytes
 )
 
-// A legStream is the state of one replica's stream of legs to one node of a chain. The leader streams unless it has
-// left that to a follower (deliverers.go). Any other follower streams only while the node pulls from it.
+// A legStream is the state of one replica's stream of legs to one node of a chain. The leader always streams, and a
+// follower only while the node pulls from it.
 type legStream struct {
 	streaming bool
 	streamed  protocol.Cursor // the end of the legs that have been sent
 	behind    bool            // the stream has a backlog, which is sent at the rate of one message in each tick
-
-	acked     protocol.Cursor // the furthest that the node has acknowledged since it last pulled
-	deliverer string          // the follower to which this leader has left the stream, or ""
-	isDuty    bool            // the leader has left the stream to this follower
 }
 
 // A nodeStream is a node of a chain, and the stream to it.
 type nodeStream struct {
 	node   *chains.Node
-	place  int // 0 for the chain's own node, and 1 for its standby
 	stream legStream
-}
-
-// received returns how far the node has told this replica that it holds legs.
-func (n *nodeStream) received(now time.Time) protocol.Cursor {
-	return slices.MaxFunc([]protocol.Cursor{n.stream.acked, n.node.Holds(now)}, protocol.Cursor.Compare)
 }
 
 // A Replica is what this package uses of raftlog.Replica.
 type Replica interface {
-	Term() uint64
 	CaughtUp() bool
-	Timing() raftlog.Timing
 }
 
 // Streams sends the book's legs to their chains.
@@ -65,7 +52,7 @@ type Streams struct {
 	byChain [][]*nodeStream
 	byName  map[string]*nodeStream
 	leading bool
-	duty    duty
+	hurried protocol.ChainFilter // the chains whose delivery has been awaited since the last StreamUrgent
 }
 
 // NewStreams returns streams that have no nodes yet. sendLegs must drop legs rather than wait for a chain.
@@ -85,7 +72,7 @@ func (ls *Streams) SetNodes(nodes []*chains.Node) {
 		for len(ls.byChain) <= chain {
 			ls.byChain = append(ls.byChain, nil)
 		}
-		n := &nodeStream{node: node, place: len(ls.byChain[chain])}
+		n := &nodeStream{node: node}
 		if before := known[node.Name()]; before != nil {
 			n.stream = before.stream
 		}
@@ -104,12 +91,11 @@ func (ls *Streams) nodes(yield func(int, *nodeStream) bool) {
 	}
 }
 
-// StartLeading makes a new leader send each node the legs that the node has not acknowledged. Waiting for the node
-// to pull would let the first receipts leave before their legs.
+// StartLeading makes a new leader send each node the legs that the node has not acknowledged.
 func (ls *Streams) StartLeading(now time.Time) {
 	ls.leading = true
 	for chain, n := range ls.nodes {
-		if n.stream.streaming || n.stream.deliverer != "" {
+		if n.stream.streaming {
 			continue
 		}
 		n.stream = legStream{streaming: true, streamed: n.node.LacksFrom(now)}
@@ -117,19 +103,12 @@ func (ls *Streams) StartLeading(now time.Time) {
 	}
 }
 
-// StopLeading ends the streams of a leader.
+// StopLeading sends the legs that have gathered, and ends the streams of a leader.
 func (ls *Streams) StopLeading() {
+	ls.StreamGathered()
 	ls.leading = false
 	for _, n := range ls.nodes {
-		n.stream.streaming, n.stream.deliverer = false, ""
-	}
-}
-
-// HandleAck notes how far a node has acknowledged legs. It ignores an acknowledgement of legs that a former deliverer
-// has sent late.
-func (ls *Streams) HandleAck(node *chains.Node, m *protocol.LegsAck) {
-	if s := &ls.byName[node.Name()].stream; m.Cursor.Compare(s.acked) > 0 {
-		s.acked = m.Cursor
+		n.stream.streaming = false
 	}
 }
 
@@ -137,36 +116,47 @@ func (ls *Streams) HandleAck(node *chains.Node, m *protocol.LegsAck) {
 func (ls *Streams) HandlePull(node *chains.Node, m *protocol.PullLegs) {
 	n := ls.byName[node.Name()]
 	if m.Stop {
-		n.stream.streaming = (ls.leading && n.stream.deliverer == "") || n.stream.isDuty
+		n.stream.streaming = ls.leading
 		return
 	}
 	// No legs are sent here. The stream is marked as behind, and the next Tick sends one message. So a faulty chain
 	// cannot get legs at a higher rate by sending many pulls.
-	n.stream = legStream{streaming: true, streamed: m.From, behind: true, isDuty: n.stream.isDuty}
+	n.stream = legStream{streaming: true, streamed: m.From, behind: true}
 }
 
-// StreamNewLegs sends the legs that have just been decided to each node that is not behind. If receipts are about to
-// leave, a node with a small backlog gets all its legs too.
-func (ls *Streams) StreamNewLegs(withNewLegs admission.ChainSet, receiptsWait bool) {
+// Hurry makes the next StreamUrgent send the legs of some chains.
+func (ls *Streams) Hurry(chains protocol.ChainFilter) { ls.hurried |= chains }
+
+// StreamUrgent sends the legs that must not gather. withNewLegs has the chains that have got some since the last call.
+func (ls *Streams) StreamUrgent(withNewLegs admission.ChainSet) {
+	known := ls.book.Genesis().Chains
 	for chain := range withNewLegs.All {
-		for _, n := range ls.byChain[chain] {
-			if !n.stream.behind || (receiptsWait && ls.hasSmallBacklog(chain, n)) {
-				ls.streamLegs(chain, n, maxNewLegMessages)
-			}
+		if rules := &known[chain]; rules.IsEVM() || ls.hurried.MayHave(rules.ChainID) {
+			ls.streamNewLegs(chain)
+		}
+	}
+	ls.hurried = 0
+}
+
+// StreamGathered sends all new legs. It must precede each Ping, which would otherwise measure their gathering.
+func (ls *Streams) StreamGathered() {
+	for chain := range ls.byChain {
+		ls.streamNewLegs(chain)
+	}
+}
+
+func (ls *Streams) streamNewLegs(chain int) {
+	for _, n := range ls.byChain[chain] {
+		if !n.stream.behind {
+			ls.streamLegs(chain, n, maxNewLegMessages)
 		}
 	}
 }
 
-// hasSmallBacklog reports whether a node's unsent legs are so few that they can still leave before the receipts.
-func (ls *Streams) hasSmallBacklog(chain int, n *nodeStream) bool {
-	_, bytes := ls.book.Backlog(chain, n.stream.streamed)
-	return bytes <= smallBacklogBytes
-}
-
-// StreamBacklogs sends one message of legs to each node whose stream has any left.
+// StreamBacklogs sends one message of legs to each node that is behind.
 func (ls *Streams) StreamBacklogs() {
 	for chain, n := range ls.nodes {
-		if n.stream.streaming {
+		if n.stream.behind {
 			ls.streamLegs(chain, n, 1)
 		}
 	}
@@ -192,10 +182,7 @@ func (ls *Streams) streamLegs(chain int, n *nodeStream, maxMessages int) {
 		}
 		legs.Basis = ls.book.Basis()
 		legs.VoucherTag = ls.tag(legs.Sequence, legs.Basis)
-		legs.Leading = ls.leading || c.isDuty
-		if c.isDuty && !ls.leading {
-			legs.Leader = ls.duty.leader
-		}
+		legs.Leading = ls.leading
 		c.streamed = legs.End()
 		ls.sendLegs(n.node.Name(), legs)
 	}

@@ -5,36 +5,28 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/sequencer/book"
 	"github.com/keelhaul/keelhaul/internal/sequencer/chains"
-	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A Tracker knows what a signature waits for: which legs the chains hold, and which promises the anchors have.
+// A Tracker knows how far each chain has its legs on disk. That is the one watermark for the receipts whose clients
+// wait for the delivery, and for the stream of signed promises.
 type Tracker struct {
 	book   *book.View
 	chains *chains.Monitor
-	tuning *config.Tuning
 
 	deliveries map[int]chains.Delivery // by chain, since the last Refresh
-	// anchoredHere and anchoredAtPeer are the last promise in this replica's anchor, and in any other's.
-	anchoredHere, anchoredAtPeer promise.Sequence
 }
 
-// NewTracker returns a tracker that knows of no anchor yet.
-func NewTracker(book *book.View, monitor *chains.Monitor, tuning *config.Tuning) *Tracker {
-	return &Tracker{book: book, chains: monitor, tuning: tuning, deliveries: map[int]chains.Delivery{}}
+// NewTracker returns a tracker.
+func NewTracker(book *book.View, monitor *chains.Monitor) *Tracker {
+	return &Tracker{book: book, chains: monitor, deliveries: map[int]chains.Delivery{}}
 }
 
 // AwaitedLegs are the legs of one chain up to a cursor.
 type AwaitedLegs struct {
 	Chain int
 	End   protocol.Cursor
-
-	chainID uint64
-	// received is chains.Delivery.Received, as of the batch's last part.
-	received protocol.Cursor
 }
 
 // Unacknowledged returns the end of the book's legs on each chain that has yet to acknowledge them.
@@ -59,30 +51,17 @@ func (t *Tracker) delivery(now time.Time, chain int) chains.Delivery {
 	return delivery
 }
 
-// Awaits reports whether a chain may still lack some legs.
-func (t *Tracker) Awaits(now time.Time, legs AwaitedLegs) bool {
-	return !t.chains.HasAcknowledged(legs.Chain, legs.End) && t.delivery(now, legs.Chain).Received.Compare(legs.End) < 0
+// Delivered returns the watermark of a chain: it has all legs before that cursor, or has sealed their blocks.
+func (t *Tracker) Delivered(now time.Time, chain int) protocol.Cursor {
+	return t.delivery(now, chain).Received
 }
 
 // ExpectsSoon reports whether some of the legs are awaited from a chain that is not failing.
-func (t *Tracker) ExpectsSoon(now time.Time, awaited ...AwaitedLegs) bool {
+func (t *Tracker) ExpectsSoon(now time.Time, awaited []AwaitedLegs) bool {
 	return slices.ContainsFunc(awaited, func(legs AwaitedLegs) bool {
-		return t.Awaits(now, legs) && !t.delivery(now, legs.Chain).IsFailing
+		if t.chains.HasAcknowledged(legs.Chain, legs.End) {
+			return false
+		}
+		return t.Delivered(now, legs.Chain).Compare(legs.End) < 0 && !t.delivery(now, legs.Chain).IsFailing
 	})
-}
-
-// SetAnchoredHere notes the last promise that is durable in this replica's anchor.
-func (t *Tracker) SetAnchoredHere(last promise.Sequence) { t.anchoredHere = last }
-
-// AnchoredHere returns what SetAnchoredHere has noted.
-func (t *Tracker) AnchoredHere() promise.Sequence { return t.anchoredHere }
-
-// NoteAnchoredAtPeer notes the last promise in another replica's anchor.
-func (t *Tracker) NoteAnchoredAtPeer(last promise.Sequence) {
-	t.anchoredAtPeer = max(t.anchoredAtPeer, last)
-}
-
-// IsAnchored reports whether some sequencer's anchor has every promise before next.
-func (t *Tracker) IsAnchored(next promise.Sequence) bool {
-	return next <= max(t.anchoredHere, t.anchoredAtPeer)+1
 }

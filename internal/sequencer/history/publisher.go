@@ -16,7 +16,7 @@ import (
 
 // Every replica's book has every promise, so followers serve the stream of signed promises (stream.go), and neither
 // readers nor gateways cost the leader anything. But only the leader knows when the chains have a promise's legs, before
-// which no signature may leave. It therefore tells the followers that have readers how far promises are released.
+// which the stream does not show it (G53). It therefore tells the followers that have readers how far promises are released.
 
 const (
 	// ReleaseLease is for how long after a WantReleases the leader sends the follower each release.
@@ -47,13 +47,14 @@ type Replica interface {
 
 // A Publisher finds out on the leader which promises are released. It works only while some replica has readers.
 type Publisher struct {
-	replica Replica
-	book    *book.View
-	tracker *deliver.Tracker
-	key     *settle.Key
-	tuning  *config.Tuning
-	sender  protocol.Sender
-	peers   func() []string // the names of the other sequencers
+	replica    Replica
+	book       *book.View
+	tracker    *deliver.Tracker
+	isAnchored func(next promise.Sequence) bool
+	key        *settle.Key
+	tuning     *config.Tuning
+	sender     protocol.Sender
+	peers      func() []string // the names of the other sequencers
 
 	listener Readers // nil if the host has no readers at any time
 
@@ -69,12 +70,12 @@ type Publisher struct {
 
 // NewPublisher returns a publisher that has released nothing. listener may be nil.
 func NewPublisher(
-	replica Replica, book *book.View, tracker *deliver.Tracker, key *settle.Key, tuning *config.Tuning,
-	sender protocol.Sender, peers func() []string, listener Readers,
+	replica Replica, book *book.View, tracker *deliver.Tracker, isAnchored func(next promise.Sequence) bool,
+	key *settle.Key, tuning *config.Tuning, sender protocol.Sender, peers func() []string, listener Readers,
 ) *Publisher {
 	return &Publisher{
 		replica: replica, book: book, tracker: tracker, key: key, tuning: tuning, sender: sender, peers: peers,
-		listener: listener,
+		listener: listener, isAnchored: isAnchored,
 	}
 }
 
@@ -83,7 +84,7 @@ type followerLease struct {
 	askedAt time.Time
 }
 
-// A pendingRelease waits for the legs of all promises up to an entry. Unlike a receipt it does not wait for a
+// A pendingRelease waits for the legs of all promises up to an entry. It does not wait for a
 // failing chain, which would hold up the promises of all others (G26).
 type pendingRelease struct {
 	through protocol.Decided
@@ -97,6 +98,9 @@ type heardRelease struct {
 }
 
 func (r *Publisher) hasReaders() bool { return r.listener != nil && r.listener.HasReaders() }
+
+// AwaitsLegs reports whether this leader releases promises to some replica's readers.
+func (r *Publisher) AwaitsLegs() bool { return r.released.Next > 0 || len(r.pending) > 0 }
 
 // NextSequence returns Heartbeat.NextSequence.
 func (r *Publisher) NextSequence() promise.Sequence {
@@ -164,8 +168,8 @@ func (r *Publisher) releaseDelivered(now time.Time) {
 	r.tracker.Refresh()
 	for ; len(r.pending) > 0; r.pending = r.pending[1:] {
 		oldest := &r.pending[0]
-		awaitsLegs := timing.Elapsed(oldest.since, now) <= r.tuning.LagLimit && r.tracker.ExpectsSoon(now, oldest.awaited...)
-		if awaitsLegs || !r.tracker.IsAnchored(oldest.through.Next) {
+		awaitsLegs := timing.Elapsed(oldest.since, now) <= r.tuning.LagLimit && r.tracker.ExpectsSoon(now, oldest.awaited)
+		if awaitsLegs || !r.isAnchored(oldest.through.Next) {
 			break
 		}
 		r.released = oldest.through

@@ -84,6 +84,7 @@ func (q *Queue) joinLast(gateway string, m *protocol.Submit, requestCount int) *
 			queued.isJoined = true
 		}
 		frame.Submit.Requests = append(frame.Submit.Requests, m.Requests...)
+		frame.Submit.AwaitedChains |= m.AwaitedChains
 		frame.RequestCount += requestCount
 		return frame
 	}

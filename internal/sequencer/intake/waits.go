@@ -14,12 +14,14 @@ import (
 type returnAddress struct {
 	gatewayIncarnation
 	session uint64
+	awaited protocol.ChainFilter // that of the request's frame
 }
 
 // NoteWaiting remembers where to answer the requests of a frame that wait.
 func (s *Sessions) NoteWaiting(frame *Frame, waiting []protocol.Origin) {
+	m := frame.Submit
 	for _, origin := range waiting {
-		s.waiting[origin] = returnAddress{gatewayIncarnation{frame.Gateway, frame.Submit.Incarnation}, frame.Submit.Session}
+		s.waiting[origin] = returnAddress{gatewayIncarnation{frame.Gateway, m.Incarnation}, m.Session, m.AwaitedChains}
 	}
 }
 
@@ -43,6 +45,7 @@ func (s *Sessions) TakeWaits(ended *admission.Decisions) (shares []EndedWaits) {
 			share := *ended
 			share.List, share.Waited = nil, nil
 			submit := &protocol.Submit{Incarnation: to.incarnation, Session: to.session, Frame: protocol.FirstWaitedFrame + origin.Number}
+			submit.AwaitedChains = to.awaited
 			n, addresses = len(addresses), append(addresses, to)
 			shares = append(shares, EndedWaits{Frame{Gateway: to.gateway, Submit: submit}, &share})
 		}

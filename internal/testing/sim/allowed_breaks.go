@@ -2,8 +2,10 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -33,7 +35,7 @@ func (j *judge) signed(answer *protocol.Answer) {
 // recordDeath records that the leader of a term is killed now.
 func (j *judge) recordDeath(term uint64) { j.deaths = append(j.deaths, death{j.now, term}) }
 
-// A pausedDecision is a pause of all sequencers that outlasts the chains' wait, while a follower may have had legs to deliver.
+// A pausedDecision is a pause of all sequencers that outlasts the chains' wait.
 type pausedDecision struct {
 	at millis
 	// next is the first sequence number that the leader had not given.
@@ -46,8 +48,16 @@ func (j *judge) recordPause(leader *replica) {
 	j.pauses = append(j.pauses, pausedDecision{j.now, j.sequencers[index].core.Book().NextSequence})
 }
 
-// checkBreakAllowed checks HarmlessStall and ReceiptsSurvive (G19, G22): an interruption may break a promise only if
-// the promise was in flight and unsigned at a death, or decided and unsigned at a pausedDecision.
+const (
+	// gatheringTime is the longest that a leader keeps the legs of a signed promise: until the tick after its next Ping is due.
+	gatheringTime = millis(timing.HeartbeatInterval/time.Millisecond) + tickEvery
+	// transitTime is the longest that a message takes in an interruption.
+	transitTime millis = 2
+)
+
+// checkBreakAllowed checks HarmlessStall and ReceiptsSurvive (G19, G22). Only a death or a pause that outlasts the chains'
+// wait may break a promise, and then only one that was in flight or whose legs were gathering. No receipt may break for
+// whose delivery the client has waited.
 func (j *judge) checkBreakAllowed(p *trackedPromise) {
 	if p.missed == 0 || !j.scenario.isInterruption() {
 		return
@@ -55,18 +65,23 @@ func (j *judge) checkBreakAllowed(p *trackedPromise) {
 	index := slices.IndexFunc(j.clients.requests, func(r *request) bool { return r.ID == p.RequestID })
 	r := j.clients.requests[index]
 	first, signed := j.signatures[p.Sequence]
+	mayBeUndelivered := func(at millis) bool {
+		wasDelivered := r.deliveredAt > 0 && r.deliveredAt <= at+transitTime
+		return !wasDelivered && (!signed || first.at > at-gatheringTime)
+	}
 	allowed := slices.ContainsFunc(j.deaths, func(d death) bool {
 		// Only a signature shows the epoch of the entry that admitted a promise.
-		signedLaterForOldEntry := first.at > d.at && uint64(first.epoch) <= d.term
-		unsignedAtDeath := !signed || signedLaterForOldEntry
-		return r.began <= d.at && unsignedAtDeath
+		return r.began <= d.at && mayBeUndelivered(d.at) && (!signed || uint64(first.epoch) <= d.term)
 	})
 	if allowed {
-		j.counts["broken, in flight and unsigned at a death"]++
+		j.counts["broken, and undelivered at a death"]++
+		if signed && first.at <= j.deaths[0].at {
+			j.counts["broken and paid, with a receipt from before a death"]++
+		}
 		return
 	}
-	if slices.ContainsFunc(j.pauses, func(d pausedDecision) bool { return p.Sequence < d.next && (!signed || first.at > d.at) }) {
-		j.counts["expected failure, bug 1594: broken, decided and unsigned at a pause"]++
+	if slices.ContainsFunc(j.pauses, func(d pausedDecision) bool { return p.Sequence < d.next && mayBeUndelivered(d.at) }) {
+		j.counts["broken, and undelivered at a pause"]++
 		return
 	}
 	rule := HarmlessStall

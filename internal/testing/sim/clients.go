@@ -25,24 +25,26 @@ const (
 // clients simulates the users' wallets. Like real wallets, they guess nonces, retry, and learn only from their answers.
 type clients struct {
 	*world
-	active   bool                         // active means that the clients send random requests.
-	meanGap  int                          // meanGap is the mean time between requests, in milliseconds.
-	burstEnd millis                       // burstEnd is the time until which burstGap replaces meanGap.
-	nonces   [maxChains][users + 1]uint64 // nonces has each wallet's guess of its next nonce on each chain.
-	requests []*request
-	txs      map[common.Hash]*ethtx.Tx // txs has every transaction that was sent.
-	probe    *request                  // probe is the latest request of unserved.
+	active     bool                         // active means that the clients send random requests.
+	meanGap    int                          // meanGap is the mean time between requests, in milliseconds.
+	burstEnd   millis                       // burstEnd is the time until which burstGap replaces meanGap.
+	awaitEvery int                          // Every so many requests, one waits for the delivery of its legs.
+	nonces     [maxChains][users + 1]uint64 // nonces has each wallet's guess of its next nonce on each chain.
+	requests   []*request
+	txs        map[common.Hash]*ethtx.Tx // txs has every transaction that was sent.
+	probe      *request                  // probe is the latest request of unserved.
 }
 
 // A request is a request for a promise, with all that its client has learned about it.
 type request struct {
 	protocol.Request
-	keys     []txKey          // keys identifies the transaction of each leg.
-	began    millis           // began is when the client made the request.
-	attempts int              // attempts counts the calls that asked for a promise.
-	refusals int              // refusals counts the attempts that were refused for certain.
-	refused  refusal.Reason   // refused is the reason of the latest refusal.
-	receipt  *promise.Receipt // receipt is the latest receipt, or nil.
+	keys        []txKey          // keys identifies the transaction of each leg.
+	began       millis           // began is when the client made the request.
+	attempts    int              // attempts counts the calls that asked for a promise.
+	refusals    int              // refusals counts the attempts that were refused for certain.
+	refused     refusal.Reason   // refused is the reason of the latest refusal.
+	receipt     *promise.Receipt // receipt is the latest receipt, or nil.
+	deliveredAt millis           // deliveredAt is when an attempt that awaited the delivery first got a receipt, or 0.
 }
 
 // An attempt is one call to a gateway.
@@ -53,8 +55,16 @@ type attempt struct {
 	held *promise.Receipt // held is the receipt that the client already had when it made the call, or nil.
 }
 
+func (a *attempt) awaitedChains() protocol.ChainFilter {
+	if a.ask != protocol.KindPromise {
+		return 0
+	}
+	return a.AwaitedChains()
+}
+
 func newClients(w *world) *clients {
-	return &clients{world: w, meanGap: 25 + w.planRand.IntN(50), txs: map[common.Hash]*ethtx.Tx{}}
+	meanGap := 25 + w.planRand.IntN(50)
+	return &clients{world: w, meanGap: meanGap, awaitEvery: []int{1, 3, 20}[meanGap%3], txs: map[common.Hash]*ethtx.Tx{}}
 }
 
 // burst makes the clients send many requests for a time.
@@ -96,6 +106,7 @@ func (c *clients) drawLegs() (keys []txKey) {
 func (c *clients) compose(keys []txKey) *request {
 	r := &request{keys: keys, began: c.now}
 	r.MaxBlocksAhead = oneOf(c.random, []uint64{1, 2, 3, 3, genesis.MaxBlocksAhead})
+	r.AwaitsDelivery = len(c.requests)%c.awaitEvery == 0
 	binary.BigEndian.PutUint64(r.Salt[:], uint64(len(c.requests)))
 	var hashes []common.Hash
 	for i := range keys {
@@ -132,6 +143,9 @@ func (c *clients) answered(a attempt, o *protocol.Outcome, receipt *promise.Rece
 	switch {
 	case receipt != nil:
 		a.receipt = receipt
+		if a.deliveredAt == 0 && a.awaitedChains() != 0 {
+			a.deliveredAt = c.now
+		}
 		// A few receipts are claimed at once, so that a claim may reach the record before its statement does.
 		if chance(c.random, 1) {
 			c.claim(receipt)

@@ -49,7 +49,7 @@ const (
 	// G19 makes for pauses is not needed here.
 	HarmlessStall Rule = "G19: a stall or a pause breaks no promise while the leader lives"
 	// ReceiptsSurvive checks G22, and the limit of G19 for a leader that dies during a stall.
-	ReceiptsSurvive Rule = "G19, G22: the death of sequencers breaks only promises that were in flight and unsigned"
+	ReceiptsSurvive Rule = "G19, G22: the death of sequencers breaks only promises that were in flight or undelivered"
 	// Resumes checks the time limit of G19.
 	Resumes Rule = "G19: receipts flow again within 1 s of a stall's end"
 	// Liveness checks that every promise gets its verdict (G1), and that service returns after a failover (G17) and

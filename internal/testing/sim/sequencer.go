@@ -137,16 +137,14 @@ func (s *sequencerNode) SendLegs(chain string, legs *protocol.Legs) {
 func (s *sequencerNode) Sign(*answer.Draft) { s.judge.durable(s.replica, "signs") }
 
 // Reply signs and sends an answer, as the real signing goroutines do. It first has the judge check Durable (G5).
-func (s *sequencerNode) Reply(reply answer.Reply) {
+func (s *sequencerNode) Reply(draft *answer.Draft) {
 	s.judge.durable(s.replica, "signs")
 	s.after(1, func() {
-		answer, repeats, err := s.signer.Answer(reply)
-		if must(answer, err) != nil {
-			s.Send(reply.Draft.Gateway, answer)
-		}
+		answer, repeats, err := s.signer.Answer(draft)
+		s.Send(draft.Gateway, must(answer, err))
 		if repeats != nil {
 			s.counts["late answer"]++
-			s.after(between(s.random, 1, 20), func() { repeats.Deliver(must(s.signer.AnswerLate(repeats)), s.Send) })
+			s.after(between(s.random, 1, 20), func() { s.Send(draft.Gateway, must(s.signer.AnswerLate(repeats))) })
 		}
 	})
 }

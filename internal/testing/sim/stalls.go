@@ -19,10 +19,9 @@ import (
 //   - Stall and new leader: the leader hands over or retires before, during or just after a stall, or it is paused or
 //     cut off from its peers, and is back before the stall ends. No promise may break.
 //   - Stall and dead leader: the leader is killed during a stall. No promise may break, unless the leader dies in the
-//     stall's first moments, and then only what was in flight and unsigned.
-//   - All killed, for 0.2 to 5 s: only what was in flight and unsigned may break, and only near the grace period.
-//   - All paused, for 0.2 to 5 s: no promise may break. While followers deliver, those may that the leader had decided
-//     and not yet signed (bug 18).
+//     stall's first moments, and then only what was in flight or undelivered.
+//   - All killed, for 0.2 to 5 s: only what was in flight or undelivered may break, and only near the grace period.
+//   - All paused, for 0.2 to 5 s: only what was decided and undelivered may break, and only near the grace period.
 //   - Storm with stalls: a storm, under its usual rules, with stalls among its faults.
 func RunStalls(seed uint64, logOutput io.Writer) Result {
 	return newWorldOf(stallScenarios, seed, logOutput).play()
@@ -47,7 +46,7 @@ const (
 
 	// lastDecisionsWithin is the time into a stall by which the leader has decided all that was fsynced before, and has
 	// sent the legs.
-	lastDecisionsWithin millis = 10
+	lastDecisionsWithin = 10 + gatheringTime
 
 	// resumeWithin is the time after a stall's end within which G19 requires a new receipt.
 	resumeWithin millis = 1000
@@ -334,8 +333,7 @@ func (w *world) playAllPaused() {
 	lasts := between(w.planRand, 200, 5000)
 	spread := pick[millis](w.planRand, 50, 0, 10)
 	w.runToJustAfterDecision("all are paused")
-	if leader := w.leader(config.Sequencer); leader != nil && w.Tuning.ShareMiBPerSecond == alwaysShare && w.outlastsTheChainsWait(lasts) {
-		// The decision ends only when a follower has sent the legs.
+	if leader := w.leader(config.Sequencer); leader != nil && w.outlastsTheChainsWait(lasts) {
 		w.judge.recordPause(leader)
 	}
 	for _, s := range w.sequencers {

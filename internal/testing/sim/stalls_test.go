@@ -56,7 +56,8 @@ func checkStallCoverage(t *testing.T, totals map[string]int) {
 	wanted := []string{
 		"an entry in flight is stalled beyond the cut-off", "a stall lasts more than 10 s",
 		"a second stall follows at once", "receipts resumed in time", "a disk is slow",
-		"the leader is killed during a stall", "broken, in flight and unsigned at a death",
+		"the leader is killed during a stall", "broken, and undelivered at a death",
+		"broken and paid, with a receipt from before a death",
 		"the leader hands over after a stall", "the leader retires after a stall",
 	}
 	for _, how := range []string{"hands over", "retires", "is paused", "is cut off"} {

@@ -305,12 +305,14 @@ func (tr *transcript) start() {
 }
 
 // send sends the named user's request, which is composed on first use and sent unchanged after that. The argument via
-// names the gateway, by default the first. The argument chains names the chain of each leg.
+// names the gateway, by default the first. The argument chains names the chain of each leg. The client waits for the
+// delivery of its legs, unless the argument at-commit is given.
 func (tr *transcript) send(d *datadriven.TestData, name string) {
 	gateway := tr.gateways[0]
 	var legs []txKey
 	for _, arg := range d.CmdArgs[1:] {
 		switch arg.Key {
+		case "at-commit":
 		case "via":
 			gateway = tr.byName[arg.Vals[0]].program.(*gatewayNode)
 		case "chains":
@@ -325,6 +327,7 @@ func (tr *transcript) send(d *datadriven.TestData, name string) {
 	if u == nil {
 		u = &transcriptUser{request: tr.clients.compose(legs)}
 		u.MaxBlocksAhead = 3 // compose draws this limit at random.
+		u.AwaitsDelivery = !d.HasArg("at-commit")
 		tr.users[name] = u
 	}
 	u.earlierReceipt = u.receipt

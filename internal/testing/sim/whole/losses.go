@@ -78,13 +78,13 @@ func (w *world) readReceivedLegs() map[uint64][]byte {
 }
 
 // wasDropped reports whether a leg was only in a log that the operator gave up. Its seal fell into an outage in which
-// most sequencers lost data, nobody held its receipt, and no node of its chain had it at the order that ended the outage.
+// most sequencers lost data, nobody was told of its delivery, and no node of its chain had it at the order that ended the outage.
 func (w *world) wasDropped(p *judgedPromise, index int) bool {
 	leg := p.Legs[index]
 	seal := w.sealOf(leg)
 	outage := w.during(seal, w.sequencersBackAt(seal))
 	order := slices.IndexFunc(outage, func(i *incident) bool { return i.harm == ordered })
-	_, wasHeld := w.users.signedAt[p.Hash()]
+	_, wasHeld := w.users.deliveredAt[p.Hash()]
 	return order >= 0 && !wasHeld &&
 		w.isMajority(w.nodes.where(func(n *node) bool { return n.lostDataAt >= outage[0].began }), config.Sequencer) &&
 		!bytes.Contains(outage[order].receivedLegs[leg.ChainID], p.request.parameter().Txs[index])

@@ -63,6 +63,9 @@ func (w *world) sealOf(leg promise.Leg) moment {
 	return time.UnixMilli(g.SealMs(g.ChainByID(leg.ChainID), leg.BlockNumber)).Sub(w.began)
 }
 
+// deliveryTime is how soon after its receipt a leg has reached its chain, if no sequencer has a fault.
+const deliveryTime = 50 * time.Millisecond
+
 // mayMiss reports whether a guarantee allows a leg to miss its place.
 func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 	chain, seal := w.nodeOfChain(leg.ChainID), w.sealOf(leg)
@@ -90,9 +93,13 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 		slices.ContainsFunc(incidents, func(i *incident) bool { return i.name == isolation.name }):
 		return true // The chain may have been out of every sequencer's reach (G22, G26).
 	}
-	// A stall breaks nothing (G19), and a death only what no user held (G22).
+	// A stall breaks nothing (G19). A death breaks only the last receipts, and none that waited for its delivery (G22).
+	deliveredAt, wasDelivered := w.users.deliveredAt[p.Hash()]
 	signedAt, wasHeld := w.users.signedAt[p.Hash()]
-	wasHeldInTime := wasHeld && signedAt < seal-w.Tuning.LagLimit
+	hadTimeToArrive := wasHeld && !slices.ContainsFunc(w.during(signedAt, signedAt+deliveryTime), func(i *incident) bool {
+		return len(i.nodes.of(config.Sequencer)) > 0
+	})
+	wasHeldInTime := wasDelivered && deliveredAt < seal-w.Tuning.LagLimit || hadTimeToArrive && signedAt < seal-w.Tuning.LagLimit
 	return hasHarm(lost, ordered) && !wasHeldInTime
 }
 

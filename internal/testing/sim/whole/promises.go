@@ -22,6 +22,8 @@ type promises struct {
 	byHash map[common.Hash]*promise.Promise
 	// signedAt holds when anyone first had the receipt of a promise, be it from the stream.
 	signedAt map[common.Hash]moment
+	// deliveredAt is the same for the stream, and for users who have waited for the delivery.
+	deliveredAt map[common.Hash]moment
 	// addedSigners are the keys that the operator has registered since the genesis.
 	addedSigners []common.Address
 	// overriddenAt is when the network settled after the operator last gave up the sequencers' log. It is zero before
@@ -39,7 +41,9 @@ type setback struct {
 }
 
 func newPromises(n *network) *promises {
-	return &promises{net: n, byHash: map[common.Hash]*promise.Promise{}, signedAt: map[common.Hash]moment{}}
+	return &promises{
+		net: n, byHash: map[common.Hash]*promise.Promise{}, signedAt: map[common.Hash]moment{}, deliveredAt: map[common.Hash]moment{},
+	}
 }
 
 func (p *promises) trustSigner(address string) {
@@ -158,6 +162,12 @@ func (p *promises) noteSigned(receipt *promise.Receipt, source string) {
 	hash := receipt.Promise.Hash()
 	p.net.judge.witness(promisedOnce, source, fmt.Sprintf("the batch of promise %s", hash), receipt.Batch)
 	p.signedAt[hash] = cmp.Or(p.signedAt[hash], p.net.now())
+}
+
+// noteDelivered notes that someone has been told that a promise's chains have its legs.
+func (p *promises) noteDelivered(receipt *promise.Receipt) {
+	hash := receipt.Promise.Hash()
+	p.deliveredAt[hash] = cmp.Or(p.deliveredAt[hash], p.net.now())
 }
 
 // notePromise checks a promise, from a receipt or from the record, against its request and against all other promises.

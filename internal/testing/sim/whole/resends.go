@@ -15,7 +15,12 @@ import (
 const archiveAge = 80 * time.Second
 
 // askForPromise sends a request by either of the two methods that take one. Only eth_sendBundle names lastBlock, unless it is 0.
-func (u *users) askForPromise(r *request, gateway *node, lastBlock promise.BlockNumber) (*promise.Receipt, error) {
+func (u *users) askForPromise(r *request, gateway *node, lastBlock promise.BlockNumber) (receipt *promise.Receipt, err error) {
+	defer func() {
+		if err == nil && r.awaitsDelivery() {
+			u.noteDelivered(receipt)
+		}
+	}()
 	var answer struct {
 		BundleHash      common.Hash
 		KeelhaulReceipt promise.Receipt
@@ -24,7 +29,7 @@ func (u *users) askForPromise(r *request, gateway *node, lastBlock promise.Block
 		return &answer.KeelhaulReceipt, call(gateway.URL(), &answer.KeelhaulReceipt, "keelhaul_promise", r.parameter())
 	}
 	u.judge.counts["calls of eth_sendBundle"]++
-	err := call(gateway.URL(), &answer, "eth_sendBundle", struct {
+	err = call(gateway.URL(), &answer, "eth_sendBundle", struct {
 		promiseParameter
 		BlockNumber hexutil.Uint64 `json:"blockNumber,omitempty"`
 	}{r.parameter(), hexutil.Uint64(lastBlock)})

@@ -83,6 +83,7 @@ func (f *feedReader) take(result *fastjson.Value) error {
 	f.judge.counts["the sequenced stream: a promise"]++
 	f.judge.witness(promisedOnce, "the sequenced stream", fmt.Sprintf("promise %d", p.Sequence), p.Hash())
 	f.promises.noteSigned(&receipt, "the sequenced stream")
+	f.promises.noteDelivered(&receipt)
 	err = f.skipTo(p.Sequence)
 	f.got[p.Sequence] = true
 	f.next++

@@ -119,12 +119,16 @@ func (r *request) mayBeAdmitted() bool {
 	return (r.hadNoAnswer && !r.hasExpired) || len(r.receipts) > 0
 }
 
+// awaitsDelivery chooses the half of the requests that wait for the delivery of their legs, except at a wallet's endpoint.
+func (r *request) awaitsDelivery() bool { return r.id[0]%2 == 0 }
+
 func (r *request) hasLimits() bool { return r.limits.Blocks != nil || r.limits.ExpiresAtMs != 0 }
 
 // A promiseParameter is the parameter of keelhaul_promise.
 type promiseParameter struct {
 	Txs []hexutil.Bytes `json:"txs"`
 	limits
+	WaitFor string `json:"waitFor,omitempty"`
 }
 
 type limits struct {
@@ -143,6 +147,9 @@ type blockLimit struct {
 
 func (r *request) parameter() (p promiseParameter) {
 	p.limits = r.limits
+	if r.awaitsDelivery() {
+		p.WaitFor = "delivered"
+	}
 	for _, tx := range r.txs {
 		p.Txs = append(p.Txs, must(tx.MarshalBinary()))
 	}

@@ -1,0 +1,1 @@
+# A receipt leaves at the commit
