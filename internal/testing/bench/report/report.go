@@ -22,11 +22,17 @@ type Report struct {
 	Seed     int64   `json:"seed"`
 	Rate     float64 `json:"rate"` // the workload's peak
 	Counts
-	ReceiptsPerSecond float64            `json:"receiptsPerSecond"`
-	LatencyMs         map[string]float64 `json:"latencyMs"`
+	ReceiptsPerSecond float64 `json:"receiptsPerSecond"`
+	// NeedlessRefusals counts the refusals for which a lack of capacity is no reason.
+	NeedlessRefusals uint64 `json:"needlessRefusals"`
+	// LatencyMs covers all requests. One that is unanswered, or needlessly refused, counts as the timeout.
+	LatencyMs map[string]float64 `json:"latencyMs"`
+	// ReceiptLatencyMs covers the requests that got a receipt, and BundleLatencyMs those of them with several legs.
+	ReceiptLatencyMs map[string]float64 `json:"receiptLatencyMs"`
+	BundleLatencyMs  map[string]float64 `json:"bundleLatencyMs"`
 	// LatenessMs is the part of the latency before a request was first written to a socket.
 	LatenessMs map[string]float64 `json:"latenessMs"`
-	// RefusalLatencyMs covers the refused requests alone. LatencyMs covers all requests, however they ended.
+	// RefusalLatencyMs covers the refused requests alone.
 	RefusalLatencyMs map[string]float64 `json:"refusalLatencyMs"`
 	// StolenCores is the CPU that a load generator's virtual machine wanted and was not given, in the worst second.
 	StolenCores  float64            `json:"stolenCores"`
@@ -126,7 +132,7 @@ type Chain struct {
 	MeanFull     float64 `json:"meanFull"` // as a fraction of the gas limit
 	MedianFull   float64 `json:"medianFull"`
 	MostFull     float64 `json:"mostFull"`
-	// LatencyMs is that of the requests whose only leg is on this chain.
+	// LatencyMs is that of the receipts whose only leg is on this chain.
 	LatencyMs map[string]float64 `json:"latencyMs,omitempty"`
 }
 

@@ -99,6 +99,37 @@ func TestTheFiguresOfAKnownRun(t *testing.T) {
 	}
 }
 
+func TestANeedlessRefusalCountsAsAMiss(t *testing.T) {
+	for name, c := range map[string]struct {
+		reasons  []refusal.Reason
+		needless uint64
+	}{
+		"a full block, and the gap that it leaves": {[]refusal.Reason{refusal.BlockFull, refusal.NonceTooHigh}, 0},
+		"overload, and the gap that it leaves":     {[]refusal.Reason{refusal.Overloaded, refusal.NonceTooHigh}, 2},
+		"an outage after a full block":             {[]refusal.Reason{refusal.BlockFull, refusal.Unavailable, refusal.NonceTooHigh}, 2},
+		"a gap for no reason":                      {[]refusal.Reason{refusal.NonceTooHigh}, 1},
+	} {
+		run, _ := stalledRun()
+		r := new(Report)
+		tally := newTally(run, r)
+		tally.add(&history.Request{Scheduled: 3 * second, Latency: 2000, Outcome: history.Promised, Legs: make([]history.Leg, 1)})
+		tally.add(&history.Request{Scheduled: 3 * second, Latency: 3000, Outcome: history.Promised, Legs: make([]history.Leg, 2)})
+		for _, reason := range c.reasons {
+			tally.add(&history.Request{Scheduled: 3 * second, Latency: 100, Outcome: history.Refused, Refusal: reason})
+		}
+		tally.finish()
+		worst := 3.0
+		if c.needless > 0 {
+			worst = 10_000
+		}
+		got := []float64{float64(r.NeedlessRefusals), r.LatencyMs["worstWindowP99"], r.Seconds[3].LatencyMs["p99"],
+			r.ReceiptLatencyMs["max"], r.BundleLatencyMs["p50"], r.Phases[1].Chains[0].LatencyMs["max"], r.RefusalLatencyMs["max"]}
+		if want := []float64{float64(c.needless), worst, worst, 3, 3, 2, 0.1}; !slices.Equal(got, want) {
+			t.Errorf("%s: got %v, want %v", name, got, want)
+		}
+	}
+}
+
 func TestCoresSurviveARestart(t *testing.T) {
 	run, _ := stalledRun()
 	var samples []*history.Usage

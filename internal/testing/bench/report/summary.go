@@ -41,8 +41,15 @@ func (r *Report) printTraffic(w io.Writer) {
 	fmt.Fprintf(w, "  latency\t%s; p99 %.2f ms in the worst 10 s\n",
 		describeMs(r.LatencyMs), r.LatencyMs["worstWindowP99"])
 	fmt.Fprintf(w, "  of it, sending late\t%s\n", describeMs(r.LatenessMs))
+	if r.Receipts < r.Offered {
+		fmt.Fprintf(w, "  of receipts alone\t%s\n", describeMs(r.ReceiptLatencyMs))
+	}
+	if r.BundleLatencyMs["max"] > 0 {
+		fmt.Fprintf(w, "  of bundles' receipts\t%s\n", describeMs(r.BundleLatencyMs))
+	}
 	if len(r.Refused) > 0 {
-		fmt.Fprintf(w, "  of refusals alone\t%s\n", describeMs(r.RefusalLatencyMs))
+		fmt.Fprintf(w, "  of refusals alone\t%s; %d were needless, and count as timeouts above\n",
+			describeMs(r.RefusalLatencyMs), r.NeedlessRefusals)
 	}
 	if r.StolenCores >= 0.5 {
 		fmt.Fprintf(w,

@@ -3,6 +3,7 @@ package report
 import (
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
@@ -20,13 +21,16 @@ type tally struct {
 	run    *history.Run
 	report *Report
 
-	latency, refusals, lateness, toSeal Histogram
-	phases                              []Histogram
-	alone                               map[*Chain]*Histogram // of the requests with one leg
-	seconds, windows                    []Histogram           // by scheduled time; windows count from the first measured phase
-	measured                            []span                // the measured phases
-	faults                              []span                // from each fault until the next
-	lastReceipt                         history.Time
+	latency, lateness, toSeal   Histogram
+	receipts, bundles, refusals Histogram
+	phases                      []Histogram
+	alone                       map[*Chain]*Histogram // of the receipts with one leg
+	seconds, windows            []Histogram           // by scheduled time; windows count from the first measured phase
+	measured                    []span                // the measured phases
+	faults                      []span                // from each fault until the next
+	lastReceipt                 history.Time
+	// lacksCapacity holds the senders whose last refusal, those for a gap in their nonces aside, was for lack of capacity.
+	lacksCapacity map[uint32]bool
 }
 
 type span struct{ from, to history.Time }
@@ -41,7 +45,7 @@ func newTally(run *history.Run, r *Report) *tally {
 	t := &tally{run: run, report: r, phases: make([]Histogram, len(w.Phases)), measured: measuredSpans(w)}
 	t.seconds = make([]Histogram, end/second+1)
 	t.windows = make([]Histogram, end/windowLength+1)
-	t.alone = map[*Chain]*Histogram{}
+	t.alone, t.lacksCapacity = map[*Chain]*Histogram{}, map[uint32]bool{}
 	r.Counts = newCounts()
 	r.Noise = map[string]*Counts{}
 	r.Faults = []Fault{}
@@ -113,21 +117,21 @@ func (t *tally) add(r *history.Request) {
 	index := t.run.Workload.PhaseAt(r.Scheduled.Duration())
 	phase := &t.report.Phases[index]
 	phase.add(r)
-	t.phases[index].Add(r.Latency)
-	if len(r.Legs) == 1 {
-		chain := &phase.Chains[r.Legs[0].Chain]
-		if t.alone[chain] == nil {
-			t.alone[chain] = new(Histogram)
+	latency := r.Latency
+	if t.isNeedlessRefusal(r) {
+		latency = history.TimeOf(history.Timeout)
+		if phase.Measured {
+			t.report.NeedlessRefusals++
 		}
-		t.alone[chain].Add(r.Latency)
 	}
-	t.seconds[r.Scheduled/second].Add(r.Latency)
+	t.phases[index].Add(latency)
+	t.seconds[r.Scheduled/second].Add(latency)
 	t.report.Seconds[r.Scheduled/second].add(r)
 	if phase.Measured {
 		t.report.add(r)
-		t.latency.Add(r.Latency)
+		t.latency.Add(latency)
 		t.lateness.Add(r.Lateness)
-		t.windows[r.Scheduled.Since(t.measured[0].from)/windowLength].Add(r.Latency)
+		t.windows[r.Scheduled.Since(t.measured[0].from)/windowLength].Add(latency)
 	}
 	switch r.Outcome {
 	case history.Promised:
@@ -142,13 +146,35 @@ func (t *tally) add(r *history.Request) {
 	}
 }
 
+// isNeedlessRefusal reports whether a valid request was refused although the network had room for it. Admission must
+// refuse what does not fit, and then the sender's later nonces too.
+func (t *tally) isNeedlessRefusal(r *history.Request) bool {
+	if r.Outcome != history.Refused {
+		return false
+	}
+	if r.Refusal != refusal.NonceTooHigh {
+		t.lacksCapacity[r.Sender] = r.Refusal.Kind() == refusal.NoCapacity
+	}
+	return !t.lacksCapacity[r.Sender]
+}
+
 func (t *tally) addReceipt(r *history.Request, phase *Phase) {
 	var lastSeal history.Time
 	for i := range r.Legs {
 		phase.Chains[r.Legs[i].Chain].LegsPromised++
 		lastSeal = max(lastSeal, t.run.Seal(&r.Legs[i]))
 	}
+	if len(r.Legs) == 1 {
+		chain := &phase.Chains[r.Legs[0].Chain]
+		if t.alone[chain] == nil {
+			t.alone[chain] = new(Histogram)
+		}
+		t.alone[chain].Add(r.Latency)
+	} else if phase.Measured {
+		t.bundles.Add(r.Latency)
+	}
 	if phase.Measured {
+		t.receipts.Add(r.Latency)
 		t.toSeal.Add(lastSeal.Since(r.Scheduled))
 	}
 	for i, fault := range t.faults {
@@ -190,6 +216,7 @@ func (t *tally) finish() {
 	}
 	r.LatencyMs = t.latency.percentiles()
 	r.LatenessMs = t.lateness.percentiles()
+	r.ReceiptLatencyMs, r.BundleLatencyMs = t.receipts.percentiles(), t.bundles.percentiles()
 	r.RefusalLatencyMs = t.refusals.percentiles()
 	r.ToSealMs = map[string]float64{"p50": t.toSeal.Ms(0.5), "p99": t.toSeal.Ms(0.99)}
 	for i := range t.windows {
