@@ -5,6 +5,8 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"math/bits"
+	"slices"
 	"strconv"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -123,16 +125,17 @@ func (in *jsonReader) require(ok bool, name string) {
 func (in *jsonReader) once(object *fastjson.Value, names ...string) {
 	var seen uint
 	object.GetObject().Visit(func(key []byte, _ *fastjson.Value) {
-		for i, name := range names {
-			if !bytes.EqualFold(key, []byte(name)) {
-				continue
-			}
-			if seen&(1<<i) != 0 && in.err == nil {
-				in.err = fmt.Errorf("%w: %s is given twice", ErrInvalidReceipt, name)
-			}
-			seen |= 1 << i
+		i := bits.TrailingZeros(^seen) // Gateways send the members in order.
+		if i == len(names) || string(key) != names[i] {
+			i = slices.IndexFunc(names, func(name string) bool { return bytes.EqualFold(key, []byte(name)) })
+		}
+		if i < 0 {
 			return
 		}
+		if seen&(1<<i) != 0 && in.err == nil {
+			in.err = fmt.Errorf("%w: %s is given twice", ErrInvalidReceipt, names[i])
+		}
+		seen |= 1 << i
 	})
 }
 

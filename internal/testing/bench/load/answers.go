@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -45,9 +46,11 @@ type checker struct {
 	texts   []byte
 
 	// The rest belongs to run. requests[i] has got receipts[i], whose proof is still to be checked.
-	parser   fastjson.Parser
-	requests []answeredRequest
-	receipts []promise.Receipt
+	parser fastjson.Parser
+	// signatures has the result of the check of each recent batch.
+	signatures map[signedBatch]error
+	requests   []answeredRequest
+	receipts   []promise.Receipt
 }
 
 type answeredRequest struct {
@@ -110,9 +113,10 @@ func (k *checker) read(a *answer) bool {
 }
 
 func (k *checker) checkReceipts() {
+	k.checkSignatures()
 	for i, proofErr := range promise.VerifyProofs(k.receipts) {
 		r := k.requests[i]
-		k.recordReceipt(r.Request, &k.receipts[i], proofErr)
+		k.recordReceipt(r.Request, &k.receipts[i], cmp.Or(proofErr, k.signatures[signedBatchOf(&k.receipts[i])]))
 		if r.Kind == workload.Valid && r.Outcome == history.Promised {
 			r.client.promised.Store(r.request)
 		}

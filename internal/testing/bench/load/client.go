@@ -45,15 +45,16 @@ type client struct {
 	// mu guards the fields below.
 	mu         sync.Mutex
 	wallet     wallet
+	drafts     []*request   // in order of time
 	conn       *socket      // nil while the client has no connection
 	gateway    int          // the gateway of conn, or while there is none, the one to dial next
 	quietSince history.Time // the time of the last answer, or of the first write when no answer was owed
 }
 
-// send signs an arrival and writes it. It never waits for the gateway, and leaves whatever might to the writing
+// sendNext writes the oldest draft, which is due. It never waits for the gateway, and leaves whatever might to the writing
 // goroutine.
-func (c *client) send(a *workload.Arrival) {
-	c.prepare(a)
+func (c *client) sendNext() {
+	c.prepare()
 	if !c.flushing.TryLock() {
 		c.wakeWriter()
 		return
@@ -96,56 +97,50 @@ func (c *client) write(ctx context.Context) {
 	}
 }
 
-// prepare turns an arrival into a pending request. It drops a duplicate or a conflict that has no promised request to
-// refer to.
-func (c *client) prepare(a *workload.Arrival) {
-	r := &history.Request{
-		Kind:      a.Kind,
-		Sender:    a.Sender,
-		IsBound:   a.IsBound,
-		Scheduled: history.TimeOf(a.At),
-		Legs:      make([]history.Leg, len(a.Legs)),
-	}
-	for i, leg := range a.Legs {
-		r.Legs[i].Chain = leg.Chain
-		r.Legs[i].Recipient = leg.Recipient
-	}
+// prepare makes the oldest draft pending, and signs it again if its nonces have changed. It drops a duplicate or
+// a conflict that has no promised request to refer to.
+func (c *client) prepare() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if a.Kind != workload.Duplicate && a.Kind != workload.Conflict {
-		c.wallet.assignNonces(r)
-		c.wallet.add(r, c.compose(a, r))
-	} else if call := c.composeRepeat(a, r); call != nil {
-		c.wallet.add(r, call)
-	} else {
+	r := c.drafts[0]
+	c.drafts[0], c.drafts = nil, c.drafts[1:]
+	switch {
+	case !r.isRepeat():
+		if !c.wallet.assignNonces(r.Request) {
+			c.compose(r)
+		}
+	case !c.composeRepeat(r):
 		c.open.Add(-1)
+		return
 	}
+	c.wallet.add(r)
 }
 
-// composeRepeat makes r a duplicate of a promised request, or a conflict with one, and returns r's call. It returns nil
+// composeRepeat makes r a duplicate of a promised request, or a conflict with one. It reports false
 // if no promise is recent enough. Noise that referred to a request without a promise, or to a leg that may have missed
 // its block, could rightly be admitted, and would then take a nonce from a valid request.
-func (c *client) composeRepeat(a *workload.Arrival, r *history.Request) []byte {
+func (c *client) composeRepeat(r *request) bool {
 	original := c.promised.Load()
-	if a.Kind == workload.Duplicate {
+	if r.Kind == workload.Duplicate {
 		original = c.neighbour.promised.Load()
 	}
 	if original == nil || r.Scheduled.Since(original.Scheduled) > history.TimeOf(history.MaxEcho) {
-		return nil
+		return false
 	}
 	r.Sender = original.Sender
-	if a.Kind == workload.Duplicate {
-		r.Legs, r.IsBound = slices.Clone(original.Legs), original.IsBound
-		return slices.Clip(original.call)
+	if r.Kind == workload.Duplicate {
+		r.Legs, r.IsBound, r.call = slices.Clone(original.Legs), original.IsBound, slices.Clip(original.call)
+		return true
 	}
 	taken := &original.Legs[0]
 	if c.run.Seal(taken) <= r.Scheduled {
-		return nil
+		return false
 	}
 	r.Legs = r.Legs[:1]
 	r.Legs[0].Chain = taken.Chain
 	r.Legs[0].Nonce = taken.Nonce
-	return c.compose(a, r)
+	c.compose(r)
+	return true
 }
 
 // flush writes every unsent request, in order.

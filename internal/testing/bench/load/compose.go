@@ -10,12 +10,11 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
 
-	"github.com/keelhaul/keelhaul/internal/testing/history"
+	"github.com/keelhaul/keelhaul/internal/platform/batchcrypto/keccak"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -42,8 +41,8 @@ type transaction struct {
 	binding             *common.Hash
 }
 
-// encode encodes the transaction into buffer. If sig is nil, it returns the bytes that are signed.
-func (t *transaction) encode(buffer []byte, sig *signature) []byte {
+// appendTo appends the transaction's encoding. If sig is nil, it appends the bytes that are signed.
+func (t *transaction) appendTo(buffer []byte, sig *signature) []byte {
 	w := rlp.NewEncoderBuffer(nil)
 	defer w.Flush() // with no writer, this only releases w
 	all := w.List()
@@ -71,17 +70,25 @@ func (t *transaction) encode(buffer []byte, sig *signature) []byte {
 		w.WriteBytes(common.TrimLeftZeroes(s[:]))
 	}
 	w.ListEnd(all)
-	return w.AppendToBytes(append(buffer[:0], types.DynamicFeeTxType))
+	return w.AppendToBytes(append(buffer, types.DynamicFeeTxType))
 }
 
-// scratch is memory that compose reuses.
+// A legRef names one leg of a request.
+type legRef struct {
+	*request
+	index int
+}
+
+// scratch is memory that compose reuses. Its slices have an element for each leg.
 type scratch struct {
-	txs    []transaction
-	raw    []byte
-	keccak crypto.KeccakState
+	legs            []legRef
+	txs             []transaction
+	digests, hashes []common.Hash
 }
 
-var scratches = sync.Pool{New: func() any { return &scratch{keccak: crypto.NewKeccakState()} }}
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+func resize[T any](s []T, length int) []T { return slices.Grow(s[:0], length)[:length] }
 
 // randomData returns that many random bytes, in the memory of buffer.
 func randomData(buffer []byte, random *rand.PCG, size int) []byte {
@@ -92,23 +99,69 @@ func randomData(buffer []byte, random *rand.PCG, size int) []byte {
 	return buffer[:size]
 }
 
-// compose signs the legs of a, with the nonces that r holds, and returns the call up to its ID. It fills in each leg's
-// gas, size and hash in r.
+// compose signs the requests' legs, with the nonces that they hold, and sets each request's call. It fills in each leg's
+// gas, size and hash. Many requests cost less than one each, since their legs are hashed side by side.
 //
 // Noise spoils only the last leg, so that the audit notices if a refused bundle's other legs leave a trace. An invalid
 // leg has either a signature with a high s, or an encoding that lacks its last byte.
-func (g *Generator) compose(a *workload.Arrival, r *history.Request) []byte {
+func (g *Generator) compose(requests ...*request) {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	size := callOverhead
-	for _, leg := range a.Legs {
-		size += legOverhead + 2*leg.Transaction.DataBytes
+	s.legs = s.legs[:0]
+	for _, r := range requests {
+		for i := range r.Legs {
+			s.legs = append(s.legs, legRef{r, i})
+		}
 	}
-	call := append(make([]byte, 0, size), callStart...)
+	count := len(s.legs)
+	s.txs, s.digests, s.hashes = resize(s.txs, count), resize(s.digests, count), resize(s.hashes, count)
+	unfilled := s.txs
+	for _, r := range requests {
+		g.fill(unfilled[:len(r.Legs)], r)
+		unfilled = unfilled[len(r.Legs):]
+		size := callOverhead
+		for _, leg := range r.arrival.Legs {
+			size += legOverhead + 2*leg.Transaction.DataBytes
+		}
+		r.call = append(make([]byte, 0, size), callStart...)
+	}
+	keccak.SumAll(s.digests, func(i int, raw []byte) []byte { return s.txs[i].appendTo(raw, nil) })
+	keccak.SumAll(s.hashes, func(i int, raw []byte) []byte {
+		r := s.legs[i]
+		sig := g.keys.sign(r.Sender, s.digests[i])
+		invalid := r.index == len(r.Legs)-1 && r.Kind == workload.Invalid
+		if invalid && r.arrival.Serial%2 == 0 {
+			sig.flip()
+		}
+		raw = s.txs[i].appendTo(raw, &sig)
+		if invalid && r.arrival.Serial%2 == 1 {
+			raw = raw[:len(raw)-1]
+		}
+		r.Legs[r.index].Bytes = uint32(len(raw))
+		r.call = append(hex.AppendEncode(append(r.call, `"0x`...), raw), `",`...)
+		return raw
+	})
+	for i, r := range s.legs {
+		r.Legs[r.index].Gas, r.Legs[r.index].Hash = uint32(s.txs[i].gas), s.hashes[i]
+	}
+	for _, r := range requests {
+		r.call[len(r.call)-1] = ']'
+		if r.IsBound {
+			r.call = g.appendTerms(r.call, r.Request)
+		}
+		if r.arrival.NextBlockOnly {
+			r.call = append(r.call, `,"maxBlocksAhead":"0x1"`...)
+		}
+		r.call = append(r.call, `}],"id":`...)
+	}
+}
+
+// fill makes the transactions of a request's legs.
+func (g *Generator) fill(txs []transaction, r *request) {
+	a := r.arrival
 	random := rand.NewPCG(uint64(g.run.Workload.Seed), a.Serial)
-	s.txs = slices.Grow(s.txs[:0], len(r.Legs))[:len(r.Legs)]
 	for i := range r.Legs {
-		leg, tx := &r.Legs[i], &s.txs[i]
+		leg, tx := &r.Legs[i], &txs[i]
 		kind := a.Legs[i].Transaction
 		// The value is small, and makes every transaction of the run distinct, even if it retries a refused nonce.
 		*tx = transaction{
@@ -128,33 +181,8 @@ func (g *Generator) compose(a *workload.Arrival, r *history.Request) []byte {
 		}
 	}
 	if r.IsBound {
-		g.bind(s, r)
+		g.bind(txs, r.Request)
 	}
-	for i := range r.Legs {
-		leg, tx := &r.Legs[i], &s.txs[i]
-		s.raw = tx.encode(s.raw, nil)
-		sig := g.keys.sign(r.Sender, crypto.HashData(s.keccak, s.raw))
-		invalid := i == len(r.Legs)-1 && a.Kind == workload.Invalid
-		if invalid && a.Serial%2 == 0 {
-			sig.flip()
-		}
-		s.raw = tx.encode(s.raw, &sig)
-		if invalid && a.Serial%2 == 1 {
-			s.raw = s.raw[:len(s.raw)-1]
-		}
-		leg.Gas = uint32(tx.gas)
-		leg.Bytes = uint32(len(s.raw))
-		leg.Hash = crypto.HashData(s.keccak, s.raw)
-		call = append(hex.AppendEncode(append(call, `"0x`...), s.raw), `",`...)
-	}
-	call[len(call)-1] = ']'
-	if r.IsBound {
-		call = g.appendTerms(call, r)
-	}
-	if a.NextBlockOnly {
-		call = append(call, `,"maxBlocksAhead":"0x1"`...)
-	}
-	return append(call, `}],"id":`...)
 }
 
 // finishCall appends the ID and the closing brace to a call.

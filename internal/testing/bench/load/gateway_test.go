@@ -24,9 +24,11 @@ import (
 // A fakeOperator admits requests as Keelhaul would. It decodes them with go-ethereum alone, and so checks the
 // generator's own encoding.
 type fakeOperator struct {
-	genesis *genesis.Genesis
-	key     *ecdsa.PrivateKey
-	tamper  func(*promise.Promise) // changes a promise before it is signed
+	genesis  *genesis.Genesis
+	key      *ecdsa.PrivateKey
+	tamper   func(*promise.Promise)   // changes a promise before it is signed
+	forge    func(*promise.Signature) // changes its signature, if it is set
+	refusals int                      // how many more requests get block_full
 
 	mu       sync.Mutex
 	nonces   map[senderChain]uint64
@@ -65,6 +67,10 @@ func (o *fakeOperator) admit(raws []hexutil.Bytes) (*promise.Receipt, *jsonrpc.E
 	if o.receipts[p.RequestID] != nil {
 		return o.receipts[p.RequestID], nil
 	}
+	if o.refusals > 0 {
+		o.refusals--
+		return nil, refuse(refusal.BlockFull)
+	}
 	for _, raw := range raws {
 		if failure := o.addLeg(&p, raw); failure != nil {
 			return nil, failure
@@ -82,6 +88,9 @@ func (o *fakeOperator) admit(raws []hexutil.Bytes) (*promise.Receipt, *jsonrpc.E
 		Root:          p.Hash(),
 	}}
 	r.Signature, _ = o.genesis.Domain().Sign(r.Batch, o.key)
+	if o.forge != nil {
+		o.forge(&r.Signature)
+	}
 	o.receipts[id] = r
 	return r, nil
 }

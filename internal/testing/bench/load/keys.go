@@ -18,7 +18,7 @@ const (
 // A keyring signs for millions of accounts, in a few microseconds for each signature.
 //
 // The costly part of an ECDSA signature does not depend on the message or the key, so it is computed before the run, as
-// a presignature. A transaction can then be signed at its scheduled time, with whatever nonce its sender has then.
+// a presignature. A transaction can then be signed during the run, with whatever nonce its sender has then.
 //
 // Presignatures are reused, and the keys are consecutive numbers. Nodes get ordinary signatures, at the full cost of
 // recovery, but an observer could work out the keys. Never do this for an account that holds anything of value.

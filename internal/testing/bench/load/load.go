@@ -4,7 +4,7 @@
 // latency counts from its scheduled time, so any delay in the generator itself counts against the network. That delay
 // is also recorded separately, as lateness. Every request that is made ends exactly once.
 //
-// pace.go schedules the requests, and client.go sends them over socket.go. wallet.go tracks nonces and pending
+// pace.go schedules the requests, draft.go signs them ahead, and client.go sends them over socket.go. wallet.go tracks nonces and pending
 // requests, compose.go encodes requests, and keys.go signs them. answers.go reads the answers, and verify.go checks them.
 package load
 
@@ -50,7 +50,6 @@ type Generator struct {
 	domain       promise.Domain
 	keys         *keyring
 	tokens       []common.Address // by chain
-	signatures   signatures
 	addedSigners addedSigners
 	clients      []*client
 	checkers     []*checker
@@ -77,7 +76,7 @@ func New(run *history.Run, gateways []string, label string) *Generator {
 	g.tokens = make([]common.Address, chains)
 	g.start.Store(new(time.Now()))
 	for range 1 + int(w.PeakRate())/run.Shares/ratePerChecker {
-		g.checkers = append(g.checkers, &checker{Generator: g})
+		g.checkers = append(g.checkers, &checker{Generator: g, signatures: map[signedBatch]error{}})
 	}
 	// Unlike make, Repeat touches every page now, so that the page faults do not happen during the run.
 	next := slices.Repeat([]uint32{0}, w.Accounts*chains)
@@ -89,7 +88,7 @@ func New(run *history.Run, gateways []string, label string) *Generator {
 			wake:      make(chan struct{}, 1),
 			own:       len(g.clients) % len(gateways),
 			gateway:   len(g.clients) % len(gateways),
-			wallet:    wallet{nonces: nonces{chains, next}},
+			wallet:    wallet{nonces: nonces{chains, next}, drafted: map[*uint32]uint32{}},
 		}
 		g.clients = append(g.clients, c)
 	}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"math/big"
 	"slices"
 	"testing"
 	"time"
@@ -147,6 +148,24 @@ func TestAGatewayIsNotLeftForAnswersThatTheGeneratorHasYetToCheck(t *testing.T) 
 	}
 }
 
+func TestADraftIsSignedAgainAfterARefusal(t *testing.T) {
+	run := newRun(t, 1)
+	run.Workload.Noise = nil
+	o := newFakeOperator(run.Genesis)
+	o.refusals = 60
+	nonces := map[[2]uint32]uint32{}
+	for _, r := range play(t, run, o.gateway(t, none)) {
+		for _, leg := range r.Legs {
+			if key := [2]uint32{r.Sender, uint32(leg.Chain)}; r.Outcome == history.Promised {
+				if leg.Nonce != nonces[key] {
+					t.Fatalf("the history has nonce %d for a leg that was signed with %d", leg.Nonce, nonces[key])
+				}
+				nonces[key]++
+			}
+		}
+	}
+}
+
 func TestSharesSplitTheSenders(t *testing.T) {
 	run := newRun(t, 0.5)
 	gateway := newFakeOperator(run.Genesis).gateway(t, none)
@@ -174,6 +193,12 @@ func TestFalseReceiptsAreNotAccepted(t *testing.T) {
 		"beneficiary": tamper(func(p *promise.Promise) { p.Beneficiary[0]++ }),
 		"penalty":     tamper(func(p *promise.Promise) { p.Penalty[0]-- }),
 		"signer":      func(o *fakeOperator) { o.key, _ = crypto.GenerateKey() },
+		"high s": func(o *fakeOperator) {
+			o.forge = func(sig *promise.Signature) {
+				new(big.Int).Sub(crypto.S256().Params().N, new(big.Int).SetBytes(sig[32:64])).FillBytes(sig[32:64])
+				sig[64] = 27 + 28 - sig[64]
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run := newRun(t, 0.1)

@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
 
@@ -12,49 +11,85 @@ import (
 )
 
 const (
-	// ratePerPacer is how many requests a second one pacer is given, which takes a quarter of a core.
-	ratePerPacer = 8000
-	// On a busy machine each gets little time, so there are sparePacers more, up to usualPacers, if there are the cores.
-	sparePacers, usualPacers = 2, 12
-	// The arrivals are drawn ahead, in at most stretchesAhead stretches of stretchLength.
-	stretchLength  = 20 * time.Millisecond
-	stretchesAhead = 4
+	// There is a pacer for each ratePerPacer requests a second, which take a quarter of a core, and sparePacers more.
+	ratePerPacer, sparePacers = 16_000, 2
+	// wakeSpacing is the least time between the wake-ups of two pacers. A wake-up costs about as much as a request.
+	wakeSpacing = 100 * time.Microsecond
+	// The arrivals are drawn and signed ahead, in at most stretchesAhead stretches of stretchLength.
+	stretchLength  = 4 * time.Millisecond
+	stretchesAhead = 20
 )
 
-// pace sends each arrival at its time. Every share draws all arrivals, and keeps its own. Each connection belongs to one
-// of a few pacers, which signs and writes on its own thread, since another thread would take long to wake.
+// pace sends each arrival at its time. Every share draws all arrivals, and keeps its own.
+//
+// A few pacers wake in turn, and each sends whatever is due. So nothing waits for a thread that the kernel has queued
+// behind another (journal/load-generator.md).
 func (g *Generator) pace(ctx context.Context) {
 	w, start := g.run.Workload, *g.start.Load()
-	needed := 1 + int(w.PeakRate())/g.run.Shares/ratePerPacer
-	pacers := make([]chan []workload.Arrival, max(needed, min(needed+sparePacers, usualPacers, runtime.GOMAXPROCS(0)-1)))
+	table := &timetable{stretches: make(chan *stretch, 2*stretchesAhead)}
 	var running sync.WaitGroup
 	defer running.Wait()
-	for i := range pacers {
-		pacers[i] = make(chan []workload.Arrival, 2*stretchesAhead)
-		defer close(pacers[i])
-		running.Go(func() { g.sendOnTime(ctx, pacers[i]) })
+	defer close(table.stretches)
+	for range sparePacers + int(w.PeakRate())/g.run.Shares/ratePerPacer {
+		running.Go(func() { g.sendOnTime(ctx, table) })
 	}
-	stretches, stretchEnd := make([][]workload.Arrival, len(pacers)), time.Duration(0)
+	next, nextEnds := new(stretch), time.Duration(0)
 	handOut := func() {
-		for i, stretch := range stretches {
-			pacers[i] <- stretch
-			stretches[i] = make([]workload.Arrival, 0, len(stretch)*5/4)
-		}
+		s := next
+		s.signed.Go(func() { g.signDrafts(s.drafts) })
+		table.stretches <- s
+		next = &stretch{drafts: make([]draft, 0, len(s.drafts)*5/4)}
 	}
 	for a := range w.Arrivals(g.run.Genesis) {
-		if a.At >= stretchEnd {
+		if a.At >= nextEnds {
 			handOut()
-			stretchEnd = a.At + stretchLength
+			nextEnds = a.At + stretchLength
 			if !sleepUntil(ctx, start.Add(a.At-stretchesAhead*stretchLength)) || len(g.Enough) > 0 {
 				return
 			}
 		}
 		if client, isOwn := g.clientOf(&a); isOwn {
-			stretches[client%len(pacers)] = append(stretches[client%len(pacers)], a)
+			next.drafts = append(next.drafts, g.clients[client].draft(a))
 		}
 	}
 	handOut()
 	sleepUntil(ctx, start.Add(w.Duration()))
+}
+
+// A stretch is the requests of a few milliseconds, in order of time.
+type stretch struct {
+	drafts []draft
+	signed sync.WaitGroup
+}
+
+// A timetable gives the drafts out to the pacers as they fall due.
+type timetable struct {
+	stretches chan *stretch
+
+	mu       sync.Mutex
+	drafts   []draft
+	lastWake time.Duration
+}
+
+// take returns the client of a draft that is due, or else when to ask again. It reports false once no draft is left.
+func (t *timetable) take(now time.Duration) (due *client, wake time.Duration, ok bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for len(t.drafts) == 0 {
+		s, ok := <-t.stretches
+		if !ok {
+			return nil, 0, false
+		}
+		s.signed.Wait()
+		t.drafts = s.drafts
+	}
+	first := &t.drafts[0]
+	if first.at > now {
+		t.lastWake = max(first.at, t.lastWake+wakeSpacing)
+		return nil, t.lastWake, true
+	}
+	t.drafts = t.drafts[1:]
+	return first.client, 0, true
 }
 
 // clientOf returns the index of the client that sends an arrival, if that client is in this share.
@@ -63,14 +98,21 @@ func (g *Generator) clientOf(a *workload.Arrival) (client int, isOwn bool) {
 	return connection / g.run.Shares, connection%g.run.Shares == g.run.Share
 }
 
-func (g *Generator) sendOnTime(ctx context.Context, stretches <-chan []workload.Arrival) {
+// sendOnTime is a pacer. Once ctx has ended, it only empties the timetable.
+func (g *Generator) sendOnTime(ctx context.Context, table *timetable) {
 	start := *g.start.Load()
-	for stretch := range stretches {
-		for i := 0; i < len(stretch) && sleepUntil(ctx, start.Add(stretch[i].At)); i++ {
+	for ctx.Err() == nil {
+		switch due, wake, ok := table.take(time.Since(start)); {
+		case !ok:
+			return
+		case due != nil:
 			g.open.Add(1)
-			client, _ := g.clientOf(&stretch[i])
-			g.clients[client].send(&stretch[i])
+			due.sendNext()
+		default:
+			sleepUntil(ctx, start.Add(wake))
 		}
+	}
+	for range table.stretches {
 	}
 }
 

@@ -4,10 +4,10 @@ import (
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/platform/batchcrypto/keccak"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 	"github.com/keelhaul/keelhaul/promise"
@@ -19,16 +19,17 @@ func (g *Generator) termsOf(r *history.Request) (beneficiary common.Address, pen
 }
 
 // bind binds a request's transactions to each other and to its terms.
-func (g *Generator) bind(s *scratch, r *history.Request) {
+func (g *Generator) bind(txs []transaction, r *history.Request) {
 	var bundle promise.Bundle
 	bundle.Beneficiary, bundle.Penalty = g.termsOf(r)
 	bundle.MinPenalty = bundle.Penalty
-	key := new(common.Hash)
-	for i := range s.txs {
-		tx := &s.txs[i]
-		tx.binding, tx.gas = key, tx.gas+promise.BindingGas
-		s.raw = tx.encode(s.raw, nil)
-		bundle.Legs = append(bundle.Legs, promise.BundleLeg{Sender: g.keys.addresses[r.Sender], Digest: crypto.HashData(s.keccak, s.raw)})
+	key, digests := new(common.Hash), make([]common.Hash, len(txs))
+	keccak.SumAll(digests, func(i int, raw []byte) []byte {
+		txs[i].binding, txs[i].gas = key, txs[i].gas+promise.BindingGas
+		return txs[i].appendTo(raw, nil)
+	})
+	for _, digest := range digests {
+		bundle.Legs = append(bundle.Legs, promise.BundleLeg{Sender: g.keys.addresses[r.Sender], Digest: digest})
 	}
 	*key = bundle.Hash()
 }

@@ -3,15 +3,17 @@ package load
 import (
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
-	"sync"
-	"sync/atomic"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/batchcrypto/secp256k1"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -50,7 +52,7 @@ func readOutcome(r *history.Request, answer *fastjson.Value, reason refusal.Reas
 	return false
 }
 
-// recordReceipt sets the outcome of r from its receipt, whose proof has been checked with the result proofErr.
+// recordReceipt sets the outcome of r from its receipt, whose proof and signature have been checked with the result proofErr.
 func (g *Generator) recordReceipt(r *history.Request, receipt *promise.Receipt, proofErr error) {
 	if err := errors.Join(g.verify(r, receipt), proofErr); err != nil {
 		r.Outcome = history.Garbled
@@ -72,7 +74,7 @@ func (g *Generator) recordReceipt(r *history.Request, receipt *promise.Receipt, 
 	}
 }
 
-// verify checks that the operator signed the receipt's batch, and that the receipt promises what r requested (G7).
+// verify checks that the receipt promises what r requested (G7).
 func (g *Generator) verify(r *history.Request, receipt *promise.Receipt) error {
 	p := &receipt.Promise
 	genesis := g.run.Genesis
@@ -99,35 +101,52 @@ func (g *Generator) verify(r *history.Request, receipt *promise.Receipt) error {
 	case p.Penalty != penalty:
 		return fmt.Errorf("promise %d has a penalty of %s, not %s", p.Sequence, p.Penalty.Dec(), penalty.Dec())
 	}
-	return g.checkSignature(receipt)
+	return nil
 }
 
-// signatures caches the signature checks of recent batches, indexed by the first 12 bits of a batch's root. Every
-// garbage collection has to scan the cache while requests wait, so the cache holds only a few seconds of batches.
-type signatures [1 << 12]atomic.Pointer[signedBatch]
+// maxSignatures is how many batches a checker remembers. The receipts of a batch arrive within milliseconds.
+const maxSignatures = 1 << 12
 
 type signedBatch struct {
 	batch     promise.Batch
 	signature promise.Signature
-	check     func() error // runs once, though a batch's receipts arrive on many connections together
 }
 
-// checkSignature checks that one of the operator's keys signed the receipt's batch.
-func (g *Generator) checkSignature(receipt *promise.Receipt) error {
-	batch := receipt.Batch
-	signature := receipt.Signature
-	slot := &g.signatures[int(batch.Root[0])<<4|int(batch.Root[1])>>4]
-	known := slot.Load()
-	if known == nil || known.batch != batch || known.signature != signature {
-		known = &signedBatch{batch, signature, sync.OnceValue(func() error {
-			signer, err := g.domain.Signer(batch, signature)
-			if err == nil && !slices.Contains(g.run.Genesis.Signers, signer) && !g.addedSigners.has(g.gateways, signer) {
-				err = fmt.Errorf("the batch from sequence %d is signed by %s, who is no signer",
-					batch.FirstSequence, signer)
-			}
-			return err
-		})}
-		slot.Store(known)
+func signedBatchOf(r *promise.Receipt) signedBatch { return signedBatch{r.Batch, r.Signature} }
+
+// checkSignatures makes k.signatures say, for the batch of each of k.receipts, whether one of the operator's keys signed it.
+// The keys of all new batches are recovered side by side.
+func (k *checker) checkSignatures() {
+	if len(k.signatures) > maxSignatures {
+		clear(k.signatures)
 	}
-	return known.check()
+	var batches []signedBatch
+	var recoveries []secp256k1.Recovery
+	for i := range k.receipts {
+		b := signedBatchOf(&k.receipts[i])
+		if _, isKnown := k.signatures[b]; isKnown {
+			continue
+		}
+		k.signatures[b] = nil
+		recovery := secp256k1.Recovery{Digest: k.domain.Digest(b.batch), Signature: b.signature}
+		recovery.Signature[64] -= 27
+		batches, recoveries = append(batches, b), append(recoveries, recovery)
+	}
+	secp256k1.RecoverAll(recoveries)
+	for i, b := range batches {
+		k.signatures[b] = k.checkSigner(b.batch, &recoveries[i])
+	}
+}
+
+func (g *Generator) checkSigner(batch promise.Batch, found *secp256k1.Recovery) error {
+	const requireLowS = true
+	r, s := new(big.Int).SetBytes(found.Signature[:32]), new(big.Int).SetBytes(found.Signature[32:64])
+	if !found.Valid || !crypto.ValidateSignatureValues(found.Signature[64], r, s, requireLowS) {
+		return fmt.Errorf("the batch from sequence %d has a malformed signature", batch.FirstSequence)
+	}
+	signer := common.BytesToAddress(crypto.Keccak256(found.Key[:]))
+	if !slices.Contains(g.run.Genesis.Signers, signer) && !g.addedSigners.has(g.gateways, signer) {
+		return fmt.Errorf("the batch from sequence %d is signed by %s, who is no signer", batch.FirstSequence, signer)
+	}
+	return nil
 }

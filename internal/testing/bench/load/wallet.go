@@ -22,6 +22,7 @@ func (n nonces) of(sender uint32, chain uint8) *uint32 {
 // A request is a history.Request that has not ended, with the bytes that are sent for it.
 type request struct {
 	*history.Request
+	arrival *workload.Arrival
 	// call is the JSON-RPC call up to its ID, and message is the whole call.
 	call    []byte
 	message []byte
@@ -34,6 +35,8 @@ type request struct {
 // I/O and no clock.
 type wallet struct {
 	nonces nonces
+	// drafted counts, for an entry of nonces, the valid requests that are signed ahead and have yet to take a nonce from it.
+	drafted map[*uint32]uint32
 	// pending holds the request with ID first+i at index i. An element is nil once its request has ended, but the first
 	// element is never nil.
 	pending []*request
@@ -42,21 +45,42 @@ type wallet struct {
 	unsent uint64
 }
 
-// assignNonces gives the legs of r their nonces. Only a valid request uses its nonces up.
-func (w *wallet) assignNonces(r *history.Request) {
+// foreseeNonces gives the legs of r the nonces that they will get, unless a refusal comes in between.
+func (w *wallet) foreseeNonces(r *history.Request) {
 	for i := range r.Legs {
 		next := w.nonces.of(r.Sender, r.Legs[i].Chain)
-		r.Legs[i].Nonce = *next
+		r.Legs[i].Nonce = *next + w.drafted[next]
 		if r.Kind == workload.Valid {
-			*next++
+			w.drafted[next]++
 		}
 	}
 }
 
+// assignNonces gives the legs of r their nonces, and reports whether those were foreseen. Only a valid request uses its
+// nonces up.
+func (w *wallet) assignNonces(r *history.Request) (wereForeseen bool) {
+	wereForeseen = true
+	for i := range r.Legs {
+		next := w.nonces.of(r.Sender, r.Legs[i].Chain)
+		wereForeseen = wereForeseen && r.Legs[i].Nonce == *next
+		r.Legs[i].Nonce = *next
+		if r.Kind != workload.Valid {
+			continue
+		}
+		*next++
+		if count := w.drafted[next]; count > 1 {
+			w.drafted[next] = count - 1
+		} else {
+			delete(w.drafted, next)
+		}
+	}
+	return wereForeseen
+}
+
 // add gives r the next ID, and makes it pending.
-func (w *wallet) add(r *history.Request, call []byte) {
-	id := w.first + uint64(len(w.pending))
-	w.pending = append(w.pending, &request{Request: r, call: call, message: finishCall(call, id)})
+func (w *wallet) add(r *request) {
+	r.message = finishCall(r.call, w.first+uint64(len(w.pending)))
+	w.pending = append(w.pending, r)
 }
 
 // awaiting reports whether the current connection owes an answer.

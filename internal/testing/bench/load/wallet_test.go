@@ -17,7 +17,7 @@ type walletTest struct {
 
 // newWalletTest returns a test of a wallet with one sender and two chains.
 func newWalletTest(t *testing.T) *walletTest {
-	return &walletTest{t, wallet{nonces: nonces{2, make([]uint32, 2)}}}
+	return &walletTest{t, wallet{nonces: nonces{2, make([]uint32, 2)}, drafted: map[*uint32]uint32{}}}
 }
 
 // send gives the wallet a request with one leg on each of the chains.
@@ -27,7 +27,7 @@ func (s *walletTest) send(chains ...uint8) {
 		r.Legs = append(r.Legs, history.Leg{Chain: chain})
 	}
 	s.assignNonces(r)
-	s.add(r, nil)
+	s.add(&request{Request: r})
 }
 
 // refuse refuses a pending request, and checks the wallet's next nonce on each chain.
@@ -51,6 +51,32 @@ func TestASenderGoesBackOnce(t *testing.T) {
 	s.refuse(1, refusalDetails{refusal.NonceTooHigh, 0, 0}, 1, 0)
 	s.send(1)
 	s.refuse(2, refusalDetails{refusal.NonceTooHigh, 1, 0}, 1, 1)
+}
+
+func TestDraftsForeseeTheirNoncesUnlessARefusalComesBetween(t *testing.T) {
+	s := newWalletTest(t)
+	draft := func() *history.Request {
+		r := &history.Request{Legs: []history.Leg{{Chain: 1}}}
+		s.foreseeNonces(r)
+		return r
+	}
+	send := func(r *history.Request, wantNonce uint32, wantForeseen bool) {
+		t.Helper()
+		if foreseen := s.assignNonces(r); foreseen != wantForeseen || r.Legs[0].Nonce != wantNonce {
+			t.Fatalf("got nonce %d, foreseen: %v", r.Legs[0].Nonce, foreseen)
+		}
+		s.add(&request{Request: r})
+	}
+	first, second, third := draft(), draft(), draft()
+	send(first, 0, true)
+	send(second, 1, true)
+	s.refuse(1, full, 0, 1)
+	fourth := draft()
+	send(third, 1, false)
+	send(fourth, 2, true)
+	if len(s.drafted) > 0 {
+		t.Errorf("the wallet still counts drafts: %v", s.drafted)
+	}
 }
 
 func TestRefusalsMayComeInAnyOrder(t *testing.T) {
