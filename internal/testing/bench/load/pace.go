@@ -98,7 +98,7 @@ func (g *Generator) clientOf(a *workload.Arrival) (client int, isOwn bool) {
 	return connection / g.run.Shares, connection%g.run.Shares == g.run.Share
 }
 
-// sendOnTime is a pacer. Once ctx has ended, it only empties the timetable.
+// sendOnTime is a pacer. Once ctx has ended, it only keeps the timetable from filling.
 func (g *Generator) sendOnTime(ctx context.Context, table *timetable) {
 	start := *g.start.Load()
 	for ctx.Err() == nil {

@@ -1,7 +1,7 @@
 // Package report turns a history into the bench report of docs/api.md, and into a summary for people. Every figure
 // comes from the requests themselves, so the report of several load generators is as exact as that of one.
 //
-// report.go defines the report. tally.go computes the figures that come from requests, and usage.go and stages.go those
+// report.go defines the report. tally.go and faults.go compute the figures that come from requests, and usage.go and stages.go those
 // that come from the nodes' metrics. summary.go prints the text, and page.go and chart.go draw the HTML page. search.go
 // searches for the highest rate that meets a latency target.
 package report
@@ -30,6 +30,8 @@ type Report struct {
 	// ReceiptLatencyMs covers the requests that got a receipt, and BundleLatencyMs those of them with several legs.
 	ReceiptLatencyMs map[string]float64 `json:"receiptLatencyMs"`
 	BundleLatencyMs  map[string]float64 `json:"bundleLatencyMs"`
+	// CalmLatencyMs is LatencyMs without the requests that were made during a fault, or in the settleTime after it.
+	CalmLatencyMs map[string]float64 `json:"calmLatencyMs"`
 	// LatenessMs is the part of the latency before a request was first written to a socket.
 	LatenessMs map[string]float64 `json:"latenessMs"`
 	// RefusalLatencyMs covers the refused requests alone.
@@ -83,6 +85,12 @@ type Fault struct {
 	// RecoveryMs is the time from the fault to the start of the first whole second with a p99 under 15 ms. It is null
 	// if the run has no such second.
 	RecoveryMs *float64 `json:"recoveryMs"`
+	// BackMs is the time from the fault's end to the next receipt.
+	BackMs *float64 `json:"backMs,omitempty"`
+	// LeaderChanges counts the new epochs that receipts showed while the fault lasted.
+	LeaderChanges int `json:"leaderChanges"`
+	// SettledLatencyMs covers the requests from settleTime after the fault's start until its end.
+	SettledLatencyMs map[string]float64 `json:"settledLatencyMs,omitempty"`
 }
 
 // Others counts the verdicts on promises that no client of the run holds: those of other clients, and those whose

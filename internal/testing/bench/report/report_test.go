@@ -43,7 +43,7 @@ func stalledRun() (*history.Run, []*history.Request) {
 	}
 	var requests []*history.Request
 	for at := history.Time(0); at < 22*second; at += second / 100 {
-		r := &history.Request{Scheduled: at, Latency: 2000, Outcome: history.Promised, Legs: []history.Leg{{
+		r := &history.Request{Scheduled: at, Latency: 2000, Outcome: history.Promised, Receipt: new(history.Receipt), Legs: []history.Leg{{
 			Block: promise.BlockNumber(at/(2*second)) + 1,
 		}}}
 		if at >= 155*second/10 {
@@ -112,8 +112,8 @@ func TestANeedlessRefusalCountsAsAMiss(t *testing.T) {
 		run, _ := stalledRun()
 		r := new(Report)
 		tally := newTally(run, r)
-		tally.add(&history.Request{Scheduled: 3 * second, Latency: 2000, Outcome: history.Promised, Legs: make([]history.Leg, 1)})
-		tally.add(&history.Request{Scheduled: 3 * second, Latency: 3000, Outcome: history.Promised, Legs: make([]history.Leg, 2)})
+		tally.add(&history.Request{Scheduled: 3 * second, Latency: 2000, Outcome: history.Promised, Receipt: new(history.Receipt), Legs: make([]history.Leg, 1)})
+		tally.add(&history.Request{Scheduled: 3 * second, Latency: 3000, Outcome: history.Promised, Receipt: new(history.Receipt), Legs: make([]history.Leg, 2)})
 		for _, reason := range c.reasons {
 			tally.add(&history.Request{Scheduled: 3 * second, Latency: 100, Outcome: history.Refused, Refusal: reason})
 		}
@@ -127,6 +127,36 @@ func TestANeedlessRefusalCountsAsAMiss(t *testing.T) {
 		if want := []float64{float64(c.needless), worst, worst, 3, 3, 2, 0.1}; !slices.Equal(got, want) {
 			t.Errorf("%s: got %v, want %v", name, got, want)
 		}
+	}
+}
+
+// A fault slows the answers from 5 s on, until the lead moves at 7 s. A second one stops them from 15 s to 17.5 s.
+func TestEachFaultHasItsOwnFigures(t *testing.T) {
+	run, _ := stalledRun()
+	run.Faults = []history.Fault{{Fault: workload.Fault{At: 5, For: new(6.0)}}, {Fault: workload.Fault{At: 15, For: new(1.0)}}}
+	r := new(Report)
+	tally := newTally(run, r)
+	for at := history.Time(0); at < 22*second; at += second / 10 {
+		request := &history.Request{Scheduled: at, Latency: 200, Outcome: history.Promised, Receipt: &history.Receipt{Epoch: 1}}
+		switch {
+		case span{5 * second, 7 * second}.has(at):
+			request.Latency = 50_000
+		case span{7 * second, 11 * second}.has(at):
+			request.Latency = 300
+		case span{15 * second, 175 * second / 10}.has(at):
+			request.Latency = 175*second/10 - at
+		}
+		if at >= 7*second {
+			request.Receipt.Epoch++
+		}
+		tally.add(request)
+	}
+	tally.finish()
+	slow, cut := r.Faults[0], r.Faults[1]
+	got := []float64{r.CalmLatencyMs["max"], slow.SettledLatencyMs["max"], float64(slow.LeaderChanges), *slow.BackMs,
+		float64(len(cut.SettledLatencyMs)), float64(cut.LeaderChanges), *cut.BackMs}
+	if want := []float64{0.2, 0.3, 1, 0.2, 0, 0, 1500}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }
 

@@ -79,30 +79,38 @@ func (r *Report) printPhases(w io.Writer) {
 }
 
 func (r *Report) printFaults(w io.Writer) {
-	if len(r.Faults) > 0 {
-		fmt.Fprintln(w, "\nFault\thit\tat\toutstanding\tgap\trecovery\tready")
+	if len(r.Faults) == 0 {
+		return
 	}
+	fmt.Fprintln(w, "\nFault\thit\tat\toutstanding\tgap\trecovery\tready\tback\tnew leaders\tsettled: p50\tp99")
 	for _, f := range r.Faults {
-		fmt.Fprintf(w, "  %s %s\t%s\t%g s\t%d\t%.0f ms\t%s\t%s\n",
-			f.Do, f.Target, strings.Join(f.Nodes, ", "), f.At, f.Outstanding, f.GapMs, f.Recovery(), f.Ready())
+		hit, settled := strings.Join(f.Nodes, ", "), "-\t-"
+		if len(f.Nodes) > 3 {
+			hit = fmt.Sprint(len(f.Nodes), " nodes")
+		}
+		if l := f.SettledLatencyMs; l != nil {
+			settled = fmt.Sprintf("%.1f\t%.1f ms", l["p50"], l["p99"])
+		}
+		fmt.Fprintf(w, "  %s %s\t%s\t%g s\t%d\t%.0f ms\t%s\t%s\t%s\t%d\t%s\n", f.Do, f.Target, hit, f.At, f.Outstanding,
+			f.GapMs, f.Recovery(), f.Ready(), describeTime(f.BackMs, "-"), f.LeaderChanges, settled)
 	}
+	if r.CalmLatencyMs["max"] > 0 {
+		fmt.Fprintf(w, "Away from the faults, the latency was %s.\n", describeMs(r.CalmLatencyMs))
+	}
+}
+
+func describeTime(ms *float64, ifNone string) string {
+	if ms == nil {
+		return ifNone
+	}
+	return fmt.Sprintf("%.0f ms", *ms)
 }
 
 // Recovery formats RecoveryMs for the summary and the page.
-func (f Fault) Recovery() string {
-	if f.RecoveryMs == nil {
-		return "never"
-	}
-	return fmt.Sprintf("%.0f ms", *f.RecoveryMs)
-}
+func (f Fault) Recovery() string { return describeTime(f.RecoveryMs, "never") }
 
 // Ready formats ReadyMs for the summary and the page.
-func (f Fault) Ready() string {
-	if f.ReadyMs == nil {
-		return "-"
-	}
-	return fmt.Sprintf("%.0f ms", *f.ReadyMs)
-}
+func (f Fault) Ready() string { return describeTime(f.ReadyMs, "-") }
 
 func (r *Report) printStages(w io.Writer) {
 	fmt.Fprintln(w, "\nStage\tsamples\tp50\tp99\tp99.9")

@@ -6,6 +6,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -27,7 +28,9 @@ type tally struct {
 	alone                       map[*Chain]*Histogram // of the receipts with one leg
 	seconds, windows            []Histogram           // by scheduled time; windows count from the first measured phase
 	measured                    []span                // the measured phases
-	faults                      []span                // from each fault until the next
+	faults                      []faultTally
+	calm                        Histogram
+	epoch                       promise.Epoch // the highest that a receipt has shown
 	lastReceipt                 history.Time
 	// lacksCapacity holds the senders whose last refusal, those for a gap in their nonces aside, was for lack of capacity.
 	lacksCapacity map[uint32]bool
@@ -39,6 +42,8 @@ func (s span) overlap(other span) history.Time {
 	return min(s.to, other.to).Since(max(s.from, other.from))
 }
 
+func (s span) has(at history.Time) bool { return s.from <= at && at < s.to }
+
 func newTally(run *history.Run, r *Report) *tally {
 	w := run.Workload
 	end := history.TimeOf(w.Duration())
@@ -48,7 +53,7 @@ func newTally(run *history.Run, r *Report) *tally {
 	t.alone, t.lacksCapacity = map[*Chain]*Histogram{}, map[uint32]bool{}
 	r.Counts = newCounts()
 	r.Noise = map[string]*Counts{}
-	r.Faults = []Fault{}
+	t.faults = newFaultTallies(run, r)
 	for range t.seconds {
 		r.Seconds = append(r.Seconds, Second{Counts: newCounts()})
 	}
@@ -63,16 +68,6 @@ func newTally(run *history.Run, r *Report) *tally {
 			phase.Chains = append(phase.Chains, Chain{Name: chain.Name})
 		}
 		r.Phases = append(r.Phases, phase)
-	}
-	for _, fault := range run.Faults {
-		affected := span{history.TimeOf(workload.Seconds(fault.At)), end}
-		for _, other := range run.Faults {
-			if other.At > fault.At {
-				affected.to = min(affected.to, history.TimeOf(workload.Seconds(other.At)))
-			}
-		}
-		t.faults = append(t.faults, affected)
-		r.Faults = append(r.Faults, Fault{Fault: fault})
 	}
 	return t
 }
@@ -127,6 +122,13 @@ func (t *tally) add(r *history.Request) {
 	t.phases[index].Add(latency)
 	t.seconds[r.Scheduled/second].Add(latency)
 	t.report.Seconds[r.Scheduled/second].add(r)
+	isCalm := phase.Measured
+	for i := range t.faults {
+		isCalm = !t.faults[i].add(r.Scheduled, latency) && isCalm
+	}
+	if isCalm {
+		t.calm.Add(latency)
+	}
 	if phase.Measured {
 		t.report.add(r)
 		t.latency.Add(latency)
@@ -177,10 +179,10 @@ func (t *tally) addReceipt(r *history.Request, phase *Phase) {
 		t.receipts.Add(r.Latency)
 		t.toSeal.Add(lastSeal.Since(r.Scheduled))
 	}
-	for i, fault := range t.faults {
-		if r.Done() <= fault.from && fault.from < lastSeal {
-			t.report.Faults[i].Outstanding++
-		}
+	hasNewEpoch := t.epoch != 0 && r.Receipt.Epoch > t.epoch
+	t.epoch = max(t.epoch, r.Receipt.Epoch)
+	for i := range t.faults {
+		t.faults[i].addReceipt(r.Done(), lastSeal, hasNewEpoch)
 	}
 	t.report.Seconds[min(int(r.Done()/second), len(t.seconds)-1)].Arrived++
 	t.endGap(r.Done())
@@ -196,10 +198,8 @@ func (t *tally) endGap(at history.Time) {
 	for _, measured := range t.measured {
 		t.report.LongestGapMs = max(t.report.LongestGapMs, ms(gap.overlap(measured)))
 	}
-	for i, affected := range t.faults {
-		if fault := &t.report.Faults[i]; gap.overlap(affected) > 0 {
-			fault.GapMs = max(fault.GapMs, ms(gap.to-gap.from))
-		}
+	for i := range t.faults {
+		t.faults[i].addGap(gap)
 	}
 }
 
@@ -232,17 +232,8 @@ func (t *tally) finish() {
 	for i := range r.Seconds {
 		r.Seconds[i].LatencyMs = t.seconds[i].percentiles()
 	}
-	for i, affected := range t.faults {
-		r.Faults[i].RecoveryMs = t.recovery(affected.from)
+	r.CalmLatencyMs = t.calm.percentiles()
+	for i := range t.faults {
+		t.faults[i].finish(t.seconds)
 	}
-}
-
-// recovery returns the milliseconds from a fault to the first whole second with a p99 under recoveredMs, or nil.
-func (t *tally) recovery(from history.Time) *float64 {
-	for i := (from + second - 1) / second; int(i) < len(t.seconds); i++ {
-		if h := &t.seconds[i]; h.count > 0 && h.Ms(0.99) < recoveredMs {
-			return new(ms(i*second - from))
-		}
-	}
-	return nil
 }
