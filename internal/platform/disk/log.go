@@ -108,6 +108,7 @@ type Log struct {
 
 	// These fields are guarded by flushing.
 	pacer         pacer
+	hurries       bool      // hurries is set from when over maxBacklog bytes wait for the device until none do.
 	indexSyncedAt time.Time // indexSyncedAt is when an index file was last synced.
 	writeBackErr  error     // writeBackErr is the first error of a writeback, which the kernel does not report again.
 }

@@ -34,11 +34,12 @@ func (l *Log) spreadWriteBack() {
 	for most := 0; ; {
 		l.flushing.Lock()
 		waiting := l.pacedWriteBack(0, min(most, 1))
+		hurries := l.hurries
 		l.flushing.Unlock()
 		if waiting == 0 {
 			return
 		}
-		if most = max(most, waiting); waiting*pieceBytes < maxBacklog/2 {
+		if most = max(most, waiting); !hurries {
 			select {
 			case <-time.After(rand.N(2*spread/time.Duration(most+1) + 1)):
 			case <-l.closed:
@@ -111,15 +112,18 @@ func (l *Log) pacedWriteBack(spread time.Duration, limit int) (waiting int) {
 	interval := max(pieceInterval, spread/pieces)
 	maxDelay := l.options.MaxSyncDelay / pieces
 	backlogStart := l.appended.Load() - int64(pieces)*pieceBytes
+	isBacklogLarge := func() bool { return l.appended.Load()-backlogStart > maxBacklog }
+	l.hurries = l.hurries || isBacklogLarge()
 	for _, u := range list {
 		for ; l.writeBackErr == nil && limit > 0 && u.written+pieceBytes <= u.upTo; u.written += pieceBytes {
-			if l.appended.Load()-backlogStart > maxBacklog {
+			if l.hurries = l.hurries || isBacklogLarge(); l.hurries {
 				interval, maxDelay = spread/pieces, 0
 			}
 			_, l.writeBackErr = l.pacer.writeBack(u.file, u.written, interval, maxDelay)
 			waiting, limit = waiting-1, limit-1
 		}
 	}
+	l.hurries = l.hurries && waiting > 0
 	if l.writeBackErr != nil {
 		return 0
 	}
