@@ -16,7 +16,7 @@ import (
 // a checkpoint is due at the latest after a quarter of RetainMiB or half of RetainFor.
 func (d *Store) checkpointIfDue(now time.Time, s *machine.State) {
 	tuning, saved := &d.node.Net.Tuning, d.saved.Load()
-	limit := min(max(minCheckpointBytes, checkpointRatio*saved.bytes), tuning.RetainMiB<<20/4)
+	limit := min(checkpointRatio*max(minCheckpointBytes, saved.bytes), tuning.RetainMiB<<20/4)
 	age := now.Sub(time.UnixMilli(s.SealMs(saved.block)))
 	isMissing := saved.bytes == 0 && s.LastFinal() > 0
 	isStale := s.LastFinal() != saved.block && (d.grownBytes >= limit || age >= tuning.RetainFor/2)

@@ -27,8 +27,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A checkpoint is due when the log has grown by checkpointRatio times the size of the last checkpoint, and by at least
-// minCheckpointBytes. Checkpoints thus add a tenth to the bytes written, and a restart replays at most about two legs
+// A checkpoint is due when the log has grown by checkpointRatio times the size of the last checkpoint, which counts as at
+// least minCheckpointBytes. Checkpoints thus add a tenth to the bytes written, and a restart replays at most about two legs
 // for every three accounts that it loads.
 const (
 	checkpointRatio    = 10
