@@ -63,18 +63,29 @@ func (n *Node) TuneProcess() {
 		cores.ShortenSlices()
 		profile.heap.PopulatesAhead = true
 	}
+	if n.Role == config.ChainRole {
+		profile.heap.GarbageBytes = max(int(float64(profile.heap.GarbageBytes)*n.shareOfChains()), leastGarbageBytes)
+	}
 	heap.Configure(profile.heap)
 }
 
 // busyChains is how many chains it takes to carry the full load. More of them only share that load.
 const busyChains = 6
 
+// leastGarbageBytes is heap.Settings.GarbageBytes for a chain among very many.
+const leastGarbageBytes = 8 << 20
+
+// shareOfChains returns the load of an average chain, as a part of a busy chain's.
+func (n *Node) shareOfChains() float64 {
+	return busyChains / float64(max(len(n.Net.Of(config.ChainRole)), busyChains))
+}
+
 // shareOfHost returns this node's part of the core weights of all nodes on its host.
 func (n *Node) shareOfHost() float64 {
 	weightOf := func(role config.Role) float64 {
 		weight := float64(resourceProfiles[role].coreWeight)
 		if role == config.ChainRole {
-			weight *= busyChains / float64(max(len(n.Net.Of(role)), busyChains))
+			weight *= n.shareOfChains()
 		}
 		return weight
 	}

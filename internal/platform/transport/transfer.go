@@ -48,7 +48,7 @@ func (t *Transport) fetch(ctx context.Context, peer config.Node, name string, ar
 		defer context.AfterFunc(ctx, conn.close)()
 		defer t.closeAtRevocation(peer.Name, conn.stripes[0])()
 		chunks := &chunkReader{envelopes: newEnvelopeReader(idleTimeoutConn{conn, t, peer.Role})}
-		err = read(bufio.NewReaderSize(chunks, writeBytes))
+		err = read(bufio.NewReader(chunks)) // A chunk is in memory already, so a large buffer would only add a copy.
 	}
 	if err != nil {
 		return fmt.Errorf("fetch %s from %s: %w", name, peer.Name, err)
