@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 )
 
 // Read returns a record, after verifying its checksums.
@@ -25,6 +26,8 @@ func (l *Log) ReadInto(number uint64, buffer []byte) ([]byte, error) {
 	return buffer, nil
 }
 
+var scratchPages = sync.Pool{New: func() any { return new([]byte) }}
+
 // ReadAt fills p with the part of a record that starts at offset, after verifying the pages that the part lies in.
 func (l *Log) ReadAt(number uint64, p []byte, offset int64) error {
 	l.reading.RLock()
@@ -39,7 +42,12 @@ func (l *Log) ReadAt(number uint64, p []byte, offset int64) error {
 	}
 	from := offset &^ (pageBytes - 1)
 	to := min(r.length(), pageEnd(end))
-	pages := make([]byte, to-from)
+	scratch := scratchPages.Get().(*[]byte)
+	defer scratchPages.Put(scratch)
+	pages := slices.Grow((*scratch)[:0], int(to-from))[:to-from]
+	if len(pages) <= pieceBytes {
+		*scratch = pages
+	}
 	if err := l.readPages(s, &r, number, pages, from); err != nil {
 		return err
 	}

@@ -77,9 +77,15 @@ func (s *Store) HolesWithin(first, last uint64) (holes []store.Span) {
 }
 
 // Reread implements disk.Scrubbed.
-func (s *Store) Reread(number uint64) (bytes int) {
-	stored, _ := s.log.ReadInto(number, nil) // The log makes a damaged block a hole.
-	return len(stored)
+func (s *Store) Reread(number uint64, piece int) (bytes int) {
+	const pieceBytes = 128 << 10
+	offset := piece * pieceBytes
+	if bytes = min(pieceBytes, s.log.Len(number)-offset); bytes <= 0 {
+		return 0
+	}
+	s.log.CacheOnly(number, int64(offset), int64(bytes))
+	_ = s.log.ReadAt(number, make([]byte, bytes), int64(offset)) // The log makes a damaged block a hole.
+	return bytes
 }
 
 // Uncache implements disk.Scrubbed.

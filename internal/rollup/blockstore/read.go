@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -62,16 +63,23 @@ func (s *Store) explain(p Part, err error) error {
 	return fmt.Errorf("block %d: %w: %w", p.Start.Block, ErrDamaged, err)
 }
 
-// Reread implements disk.Scrubbed.
-func (s *Store) Reread(number uint64) (bytes int) {
-	var record []byte
-	if b := s.Current(promise.BlockNumber(number)); b != nil {
-		for _, p := range b.Parts {
-			record, _ = s.Read(p, record) // Read makes a damaged block a hole.
-			bytes += len(record)
-		}
+// Reread implements disk.Scrubbed. The pieces of a block are its parts.
+func (s *Store) Reread(number uint64, piece int) (bytes int) {
+	b := s.Current(promise.BlockNumber(number))
+	if b == nil || piece >= len(b.Parts) {
+		return 0
 	}
-	return bytes
+	p := b.Parts[piece]
+	p.log.CacheOnly(p.record, 0, int64(p.log.Len(p.record)))
+	record, _ := s.Read(p, nil) // Read makes a damaged block a hole.
+	return len(record)
+}
+
+// NewScrubber returns a Scrubber for the Store. A member has a Store for each chain, so a network of many chains reads each
+// more slowly.
+func (s *Store) NewScrubber() disk.Scrubber {
+	const chainsAtFullRate = 6
+	return disk.Scrubber{Sharers: len(s.genesis.Chains) / chainsAtFullRate}
 }
 
 // Uncache implements disk.Scrubbed.

@@ -77,7 +77,7 @@ type Repairer struct {
 func NewRepairer(store *blockstore.Store, rules *genesis.Chain, fetch Fetch, peers []string) *Repairer {
 	const maxPositionBytes = 256 // what a position takes beside its transaction, if it has a log record to itself
 	maxBlockBytes := int(rules.PeakByteLimit()) + genesis.MaxPositions*maxPositionBytes
-	return &Repairer{store: store, fetch: fetch, peers: slices.Clone(peers), maxBlockBytes: maxBlockBytes}
+	return &Repairer{store: store, fetch: fetch, peers: slices.Clone(peers), maxBlockBytes: maxBlockBytes, scrubber: store.NewScrubber()}
 }
 
 // SetPeers replaces the peers. If they are the same, it keeps the order in which they are asked.
