@@ -75,7 +75,7 @@
 //  9. A MsgSnap carries no state, and only asks the follower to fetch a checkpoint. The leader reports each MsgSnap to
 //     raft as failed at once, so that raft repeats the request until the follower has the checkpoint (messages.go).
 //     This relies on raft producing another MsgSnap after each response to a heartbeat, and not before.
-//  10. A suspect candidate may have forgotten that it won a term, and must not win that term again. A replica that has
+//  10. A restarted candidate may have forgotten that it won a term, and must not win that term again. A replica that has
 //     reached the term refuses the candidate with a MsgPreVoteResp that raft did not make (trust.go). This relies on
 //     the candidate taking the higher term of that refusal, whether it asked for a pre-vote or for a vote.
 //  11. There is no Bootstrap and no first snapshot: the Storage names the founders, and its log begins at index 1

@@ -42,6 +42,7 @@ type site struct {
 
 	carryBytes int
 	loss       float64
+	isIdle     bool // isIdle keeps leaders from proposing.
 	// advise stands in for the state machine's part in elections.
 	advise func(*Replica) Advice
 
@@ -80,6 +81,8 @@ type machine struct {
 	volume
 	name string
 	side int // Only machines on the same side hear each other.
+	// slowTicks is the most that a slow disk adds to a write.
+	slowTicks int
 	*process
 	// acknowledged is the last committed entry that has been durable here.
 	acknowledged uint64
@@ -240,7 +243,7 @@ func (p *process) step() {
 	s, m := p.s, p.m
 	p.Advise(s.advise(p.Replica))
 	p.Tick(s.now)
-	if p.Position().Pending < 20 && s.random.IntN(3) == 0 {
+	if !s.isIdle && p.Position().Pending < 20 && s.random.IntN(3) == 0 {
 		p.Propose(binary.BigEndian.AppendUint64(make([]byte, s.random.IntN(600)), s.random.Uint64()))
 	}
 	p.Flush(s.now)
@@ -327,7 +330,7 @@ func (p *process) Send(to string, message any) {
 
 func (p *process) Write(w storage.Write) {
 	if p.queue = append(p.queue, w); len(p.queue) == 1 {
-		p.after(3, func() {
+		p.after(3+p.m.slowTicks, func() {
 			writes := p.queue
 			p.queue = nil
 			if p.survives(p.files.Write(writes)) {

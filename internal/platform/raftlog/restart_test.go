@@ -100,12 +100,12 @@ func (s *storm) restartMajority() {
 func (s *storm) heal() {
 	s.loss = 0
 	for _, m := range s.machines {
-		m.side = 0
+		m.side, m.slowTicks = 0, 0
 	}
 }
 
 func (s *storm) strike() {
-	switch m := s.pick(); s.random.IntN(12) {
+	switch m := s.pick(); s.random.IntN(14) {
 	case 0:
 		s.cutPower(s.machines...)
 	case 1, 2:
@@ -128,6 +128,15 @@ func (s *storm) strike() {
 		s.move(m)
 	case 10:
 		s.restartMajority()
+	case 12:
+		m.slowTicks = s.random.IntN(100)
+	case 13: // The power is cut at an instant that counts: as a term begins, or a replica comes to be trusted.
+		s.cutPower(m)
+		s.start(m)
+		terms, awaitsTrust := len(s.leaders), s.random.IntN(2) == 0
+		s.run(time.Second, func() bool { return len(s.leaders) > terms || (awaitsTrust && m.process != nil && m.trusted) })
+		s.run(siteTick*time.Duration(s.random.IntN(8)), nil)
+		s.cutPower(s.pick(), s.pick())
 	case 11: // The power is cut again during the start, or soon after.
 		s.cutPower(m)
 		m.anchors.CrashAt(1 + s.random.IntN(12))
@@ -159,6 +168,7 @@ func TestStormsOfRestartsLoseNoCommitAndASoundMajorityServesAlone(t *testing.T) 
 			}
 			if !s.isDisaster {
 				s.cutPower(s.machines...)
+				s.heal()
 				s.start(s.machines...)
 				s.mustServe(s.machines...)
 			}
@@ -192,6 +202,29 @@ func TestALeaderWhoseOnlyFollowerRestartsLetsItVoteAtOnce(t *testing.T) {
 	if !s.run(3*siteElection, func() bool { return second.trusted && s.leader() != nil }) {
 		t.Fatalf("the leader has waited for its timeout: %+v", leader.Trust())
 	}
+}
+
+// The others' votes elect it, and its own vote is never written.
+//
+// Guarantees: G4.
+func TestAnIntactReplicaDoesNotWinAgainATermThatItsDiskNeverHad(t *testing.T) {
+	s, leader, second, third := servingSite(t)
+	s.isIdle = true
+	s.run(siteElection, nil)
+	term := leader.Term() + 1
+	second.slowTicks = 1e6
+	leader.stepDown()
+	s.run(siteElection, func() bool { return second.Leader() == "" && third.Leader() == "" })
+	s.check(second.raft.Campaign())
+	if !s.run(time.Second, func() bool { return second.LeadsIn(term) }) {
+		t.Fatal("the replica with the stalled disk is not elected")
+	}
+	second.queue, second.slowTicks = nil, 0
+	s.cutPower(s.machines...)
+	s.start(second, third)
+	third.stopping = true // It does not campaign.
+	s.isIdle = false
+	s.mustServe(second, third)
 }
 
 func TestNobodyIsIntactUntilTheUpgradeIsFinished(t *testing.T) {

@@ -116,8 +116,9 @@ func isMajority(all []Participant, is func(Participant) bool) bool {
 	return lead > 0
 }
 
-// MayHaveWon reports whether a candidate must be refused a term that the asked replica has reached. A suspect candidate
-// may have won that very term and then forgotten, and the refusal makes it try a later one.
+// MayHaveWon reports whether a candidate must be refused a term that the asked replica has reached. A candidate that has
+// restarted may have won that very term and then forgotten, and the refusal makes it try a later one. That holds for an
+// intact one too: the votes of the others can elect a replica before its own disk has the term.
 func MayHaveWon(candidate Standing, term, reached uint64) bool {
-	return candidate == Suspect && term <= reached
+	return candidate != Trusted && term <= reached
 }
