@@ -256,7 +256,8 @@ func (p *process) step() {
 	if at := p.applied; at.Index > 0 && s.committed[at.Index-1] != at.Term {
 		s.t.Fatalf("%s has applied %v, where another had term %d", m.name, at, s.committed[at.Index-1])
 	}
-	if at := p.store.EntryID(min(p.durableIndex(), uint64(len(s.committed)))); at.Index > 0 && s.committed[at.Index-1] == at.Term {
+	// A fetched checkpoint counts as durable before the write that adopts it.
+	if at := p.store.EntryID(min(p.durableIndex(), uint64(len(s.committed)))); at.Index > p.installed && s.committed[at.Index-1] == at.Term {
 		m.acknowledged = max(m.acknowledged, at.Index)
 	}
 	if term := p.Term(); p.LeadsIn(term) && s.leaders[term] != p.incarnation {
