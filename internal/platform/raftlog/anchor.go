@@ -16,12 +16,8 @@ import (
 
 // This file keeps the replica's notes in its storage.Anchor, by which a start can be voting.Intact.
 
-const (
-	// maxEarlierLives bounds storage.Notes.Earlier. To forget a process can only make a replica suspect.
-	maxEarlierLives = 16
-	// succeedsNobody is the Succeeds of a process that may not take its name yet. No incarnation is even.
-	succeedsNobody = 2
-)
+// maxEarlierLives bounds storage.Notes.Earlier. To forget a process can only make a replica suspect.
+const maxEarlierLives = 16
 
 // AnchorPath returns the path of a node's anchor for one log. Any number of nodes and networks can share a directory.
 func AnchorPath(n *node.Node, logID uint64) string {
@@ -153,10 +149,6 @@ func (r *Replica) addAnchor(to uint64, envelope *protocol.Raft) {
 	envelope.Intact, envelope.Writes = r.standing() == voting.Intact, r.durableWrites
 	envelope.Owed, envelope.VouchesForEnd = r.notes.Owed, !r.notes.WasLost
 	envelope.HeardIncarnation, envelope.HeardWrites = heard.Incarnation, heard.Writes
-	// With the name, an old machine would pass for the newest at its next start. So it must have had the chance to be disowned.
-	if !r.trusted && (r.peer(to).incarnation == 0 || !r.areNotesDurable()) {
-		envelope.Succeeds = succeedsNobody
-	}
 }
 
 // noteLife remembers how far a trusted peer has come, so that a copy of its machine cannot pass for it.

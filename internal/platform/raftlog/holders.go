@@ -28,9 +28,24 @@ func (r *Replica) noteHolder(holder protocol.Holder) {
 	}
 }
 
+// succeedsNobody is the Succeeds of a process that may not take its name yet. No incarnation is even.
+const succeedsNobody = 2
+
+// succeeds returns the holder from which this process would take its name. It must not take that before its anchor has the
+// process and its marks. An old machine would pass for the newest at its next start, and the newest would be disowned.
+func (r *Replica) succeeds() uint64 {
+	if !r.trusted && !r.areNotesDurable() {
+		return succeedsNobody
+	}
+	return r.holders.Of(r.Self).Incarnation
+}
+
 // addHolders tells a peer the holders, unless it is known to have the same.
 func (r *Replica) addHolders(p *peer, envelope *protocol.Raft) {
-	envelope.HoldersDigest, envelope.Succeeds = r.holders.Digest(), r.holders.Of(r.Self).Incarnation
+	envelope.HoldersDigest, envelope.Succeeds = r.holders.Digest(), r.succeeds()
+	if r.hasAnchor && !r.trusted && p.incarnation == 0 { // That peer has yet to have its chance to disown the anchor.
+		envelope.Succeeds = succeedsNobody
+	}
 	if p.holdersDigest != envelope.HoldersDigest {
 		envelope.Holders = r.holders.List()
 	}
@@ -56,7 +71,7 @@ func (r *Replica) giveName(id uint64, barrier EntryID) bool {
 	claim := protocol.Holder{Name: r.Members[id-1], Incarnation: p.incarnation, Barrier: protocol.Basis(barrier)}
 	succeeds := p.succeeds
 	if id == r.id {
-		succeeds = r.holders.Of(r.Self).Incarnation
+		succeeds = r.succeeds()
 	}
 	if !r.holders.MayTake(claim, succeeds) {
 		return false

@@ -220,9 +220,10 @@ func (p *process) after(ticks int, do func()) {
 // run lets time pass until a condition holds, and reports whether it has. Leaders keep proposing.
 func (s *site) run(limit time.Duration, holds func() bool) bool {
 	for end := s.now.Add(limit); holds == nil || !holds(); {
-		if s.now = s.now.Add(siteTick); s.now.After(end) {
+		if !s.now.Before(end) {
 			return false
 		}
+		s.now = s.now.Add(siteTick)
 		for _, event := range s.events[s.now] {
 			event()
 		}

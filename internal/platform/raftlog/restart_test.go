@@ -129,7 +129,7 @@ func (s *storm) strike() {
 	case 10:
 		s.restartMajority()
 	case 12:
-		m.slowTicks = s.random.IntN(100)
+		m.slowTicks = 1 << s.random.IntN(10)
 	case 13: // The power is cut at an instant that counts: as a term begins, or a replica comes to be trusted.
 		s.cutPower(m)
 		s.start(m)
@@ -225,6 +225,24 @@ func TestAnIntactReplicaDoesNotWinAgainATermThatItsDiskNeverHad(t *testing.T) {
 	third.stopping = true // It does not campaign.
 	s.isIdle = false
 	s.mustServe(second, third)
+}
+
+// Had it taken its name, its next start would be disowned by a holder that its anchor has never had.
+func TestALeaderTakesItsNameOnlyOnceItsAnchorHasTheProcess(t *testing.T) {
+	s, leader, second, third := servingSite(t)
+	s.isIdle = true
+	s.run(siteElection, nil)
+	s.cutPower(s.machines...)
+	leader.slowTicks = 1e6
+	s.start(s.machines...)
+	second.stopping, third.stopping = true, true // They do not campaign.
+	if !s.run(time.Second, func() bool { return second.trusted }) {
+		t.Fatal("the replica with the stalled disk is not elected")
+	}
+	leader.queue, leader.slowTicks, s.isIdle = nil, 0, false
+	s.cutPower(s.machines...)
+	s.start(leader, second)
+	s.mustServe(leader, second)
 }
 
 func TestNobodyIsIntactUntilTheUpgradeIsFinished(t *testing.T) {
