@@ -111,8 +111,11 @@ func (c *benchCmd) runLocal(ctx context.Context, o bench.Options) (err error) {
 		Zones:   o.Workload.Network.Zones,
 		Binary:  c.Program,
 		Genesis: o.Workload.Shape,
-		Tuning:  config.Rate(o.Workload.PeakRate()).SizeLoadTest,
-		Log:     slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
+		Tuning: func(t *config.Tuning) {
+			config.Rate(o.Workload.PeakRate()).SizeLoadTest(t)
+			t.LeadZone = o.Workload.Network.LeadZone
+		},
+		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})
 	if err != nil {
 		return err

@@ -65,6 +65,7 @@ func (s *Sequencer) status() (ready bool, extra map[string]any) {
 		"replicas":      s.Replica.List(),
 		"earlierRules":  s.book.Rules() < admission.LatestRules,
 		"unheard":       s.Replica.Contact().Unheard,
+		"slow":          s.Replica.Slowness(),
 		"signer":        *s.key.Address(),
 		"registered":    s.key.IsActive(),
 		"activeSigners": activeSigners,

@@ -31,7 +31,7 @@ func (s *Sequencer) heartbeat() {
 		s.leadership.permits.Ask(s.now)
 		s.announceLoad()
 	}
-	report := s.windows.WithPeaks(s.now, s.offer.Measure())
+	report := s.windows.WithPeaks(s.now, s.offer.Measure(s.now))
 	report.Anchored = s.outbox.AnchoredHere()
 	s.chains.SendReport(s.now, report, slow)
 	s.streams.StreamGathered()
@@ -71,7 +71,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		Epoch:           promise.Epoch(s.Replica.Term()),
 		Counter:         s.heartbeats.sent,
 		Leading:         s.Serving(),
-		Interval:        s.offer.Interval(),
+		Interval:        s.offer.Interval(s.now),
 		Log:             s.log.Era,
 		WantsCopies:     s.load.Level() >= load.SharesWork && s.Replica.Current(),
 		Held:            s.eras.Known().Held.Basis,

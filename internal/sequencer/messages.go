@@ -24,7 +24,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 			s.service.queue.Add(s.now, from, m)
 		}
 	case *protocol.HeartbeatAck:
-		s.offer.HearAck(from, m)
+		s.offer.HearAck(now, from, m)
 
 	case *protocol.Pong, *protocol.LegsAck, *protocol.PullLegs, *protocol.Accounts:
 		s.receiveFromChain(from, message)

@@ -42,7 +42,7 @@ func TestALeaderThatIsShortOfCoresHandsOver(t *testing.T) {
 					if r != leader {
 						used /= 4
 					}
-					r.offer.AddReading(cores.Use{Used: used, Spare: available(r) - used})
+					r.offer.AddReading(offer.Reading{Use: cores.Use{Used: used, Spare: available(r) - used}})
 				}
 				c.run(offer.ProcessorInterval)
 			}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/platform/anchor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/cores"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -56,7 +55,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	}()
 	h.checker.Start(running)
 	h.Answerer.Start(running)
-	go offer.WatchProcessors(ctx, func(reading cores.Use) {
+	go offer.WatchProcessors(ctx, func(reading offer.Reading) {
 		h.Post(func(time.Time) { h.sequencer.offer.AddReading(reading) })
 	})
 	n.Status = func() (bool, map[string]any) { return h.sequencer.status() }

@@ -91,7 +91,7 @@ func (s *Sequencer) Attach(replica *raftlog.Replica) {
 	s.windows = chains.NewWindowChooser(replica, s.book, network, s.chains, s.settlement)
 	s.witnesses = witnesses.NewGuard(replica, replica.Self, s.book, s.eras, s.settlement, network, s.log.Era, &s.voucherKey,
 		s.chains.Topology, host, host.Gateways, s.otherSequencers, s.warn)
-	s.offer = offer.NewMeter(replica, replica.Self)
+	s.offer = offer.NewMeter(replica, replica.Self, network)
 	s.load = load.NewMeter(network)
 
 	s.permitGiver = order.NewPermitGiver(replica, s.book)

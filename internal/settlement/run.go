@@ -113,6 +113,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		held, hasCopies := inventory()
 		status["copies"], status["cashbookPage"] = held, pages.Last().Height
 		status["leader"], status["unheard"], status["replicas"] = log.Leading(), log.Contact().Unheard, log.List()
+		status["slow"] = log.Slowness()
 		if status["problem"] == nil && disk.IsNearlyFull(n.DataDir) {
 			status["problem"] = "its disk is nearly full, and no promises are made while that holds for most members; " +
 				"make room, or lower tuning.retain_mib"

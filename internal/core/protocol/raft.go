@@ -39,6 +39,12 @@ type Raft struct {
 	Gateways uint64 `pb:"31"`
 	DelayUs  uint64 `pb:"32"`
 	Outbids  bool   `pb:"33"`
+	// ReceiptUs is what a receipt would usually take if the sender led, or 0, and ToGatewaysUs is the gateways' part of
+	// that. Favored says that the operator wants it to lead. UsualWriteUs is what its quickest recent write took.
+	ReceiptUs    uint64 `pb:"480"`
+	Favored      bool   `pb:"481"`
+	UsualWriteUs uint64 `pb:"482"`
+	ToGatewaysUs uint64 `pb:"483"`
 
 	// ListDigest stands for the voters in the sender's list, and is 0 if that list has never changed. NonVoter says that
 	// the sender is not among them.

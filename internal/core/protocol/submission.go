@@ -28,7 +28,7 @@ type Heartbeat struct {
 	// OldestWaiting is this gateway's oldest frame that still waits for the log, if any. That frame is delayed, not
 	// lost.
 	OldestWaiting FrameID `pb:"5"`
-	// Interval is the sender's time, in heartbeat intervals.
+	// Interval is the sender's time, in a unit that only the sender knows.
 	Interval uint64 `pb:"6"`
 	// Signer is the address of the key with which a leader signs.
 	Signer common.Address `pb:"7"`
@@ -60,6 +60,9 @@ type Heartbeat struct {
 type HeartbeatAck struct {
 	Interval uint64 `pb:"1"`
 	Leading  bool   `pb:"2"`
+	// Submitted counts the gateway's requests since its start. IsBackedUp says that it has all under way that it may.
+	Submitted  uint64 `pb:"480"`
+	IsBackedUp bool   `pb:"481"`
 }
 
 // A FrameID identifies a Submit: the gateway's incarnation, its session, and the frame's number in that session.

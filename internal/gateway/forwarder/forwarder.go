@@ -174,7 +174,9 @@ func (f *Forwarder[T]) Submit(arrived time.Time, data []byte, tag T) {
 func (f *Forwarder[T]) Receive(now time.Time, from string, message any) {
 	switch m := message.(type) {
 	case *protocol.Heartbeat:
-		f.sender.Send(from, &protocol.HeartbeatAck{Interval: m.Interval, Leading: m.Leading})
+		f.sender.Send(from, &protocol.HeartbeatAck{
+			Interval: m.Interval, Leading: m.Leading, Submitted: f.submitted, IsBackedUp: f.Room(now) < f.budget.units/8,
+		})
 		f.releaseRefusals(m.Held)
 		f.receiveHeartbeat(now, from, m)
 	case *protocol.Answer:

@@ -58,6 +58,8 @@ func (n Node) URL() string {
 type Tuning struct {
 	// Election is the election timeout: how long a sequencer waits for a silent leader.
 	Election time.Duration `toml:"election"`
+	// LeadZone is the zone whose sequencer should lead while it is healthy. If it is empty, the quickest one leads.
+	LeadZone string `toml:"lead_zone,omitempty"`
 	// Cutoff is the least margin between a block's cut-off and its seal, not counting the chain's measured delay. The
 	// leader takes more while it measures that a failover would need it.
 	Cutoff time.Duration `toml:"cutoff"`
@@ -200,7 +202,7 @@ func (t *Topology) Validate(g *genesis.Genesis) error {
 			return fmt.Errorf("%s has a chain %q, and no node here has that name; mend the one or the other", GenesisFile, c.Name)
 		}
 	}
-	if err := cmp.Or(t.validateStandbys(), t.Tuning.validate()); err != nil {
+	if err := cmp.Or(t.validateStandbys(), t.validateLeadZone(), t.Tuning.validate()); err != nil {
 		return err
 	}
 	return t.validateLimits()

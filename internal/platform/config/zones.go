@@ -88,3 +88,21 @@ func (t *Topology) setZone(host, zone string) error {
 	t.Zones[host] = zone
 	return nil
 }
+
+// validateLeadZone allows a zone without a sequencer, since one may be on its way to another host.
+func (t *Topology) validateLeadZone() error {
+	zones := slices.Compact(slices.Sorted(maps.Values(t.Zones)))
+	switch zone := t.Tuning.LeadZone; {
+	case zone == "" || slices.Contains(zones, zone):
+		return nil
+	case len(zones) == 0:
+		return fmt.Errorf("this network has no zones; remove tuning.lead_zone, or list every host under [zones] in %s", TopologyFile)
+	default:
+		return fmt.Errorf("tuning.lead_zone is %q; use one of %v, or remove it", zone, zones)
+	}
+}
+
+// SharesMachineWith reports whether two nodes run on one machine. All loopback addresses do.
+func (n Node) SharesMachineWith(other Node) bool {
+	return n.Host() == other.Host() || (net.ParseIP(n.Host()).IsLoopback() && net.ParseIP(other.Host()).IsLoopback())
+}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"net"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -17,11 +16,7 @@ const leastCoresToDivide = 30
 // rest. In a virtual machine a woken thread often waits for a busy core although others are idle, and a request wakes
 // the sequencers' threads many times (journal/pipeline.md).
 func (n *Node) divideCores() {
-	own, _, _ := net.SplitHostPort(n.HTTP)
-	isElsewhere := func(other config.Node) bool {
-		host, _, _ := net.SplitHostPort(other.HTTP)
-		return host != own
-	}
+	isElsewhere := func(other config.Node) bool { return !n.SharesMachineWith(other) }
 	var allowed unix.CPUSet
 	if unix.SchedGetaffinity(0, &allowed) != nil || slices.ContainsFunc(n.Net.Nodes, isElsewhere) {
 		return

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"net"
 	"os"
 	"runtime"
 
@@ -90,9 +89,8 @@ func (n *Node) shareOfHost() float64 {
 		return weight
 	}
 	var total float64
-	own, _, _ := net.SplitHostPort(n.HTTP)
 	for _, other := range n.Net.Nodes {
-		if host, _, _ := net.SplitHostPort(other.HTTP); host == own {
+		if n.SharesMachineWith(other) {
 			total += weightOf(other.Role)
 		}
 	}

@@ -47,8 +47,12 @@ func (r *Replica) makeWay(ruling *leadership.Ruling) {
 	if ruling == nil {
 		return
 	}
-	r.Log.Warn("handing over: another replica would deliver more; check this machine",
-		append([]any{"to", r.Members[ruling.Successor-1]}, ruling.Evidence...)...)
+	details := append([]any{"to", r.Members[ruling.Successor-1]}, ruling.Evidence...)
+	if ruling.IsByOrder {
+		r.Log.Info("handing over to the zone that should lead", details...)
+	} else {
+		r.Log.Warn("handing over: another replica would deliver more; check this machine", details...)
+	}
 	if ruling.StepsDown {
 		r.stepDown()
 	} else {

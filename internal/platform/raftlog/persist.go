@@ -110,7 +110,7 @@ func (r *Replica) Synced(now time.Time, count int) {
 	r.writes = r.writes[count:]
 	r.durableWrites += uint64(count)
 	if count > 0 {
-		r.links.NoteWrite(done[0].since, now)
+		r.links.NoteWrite(done[0].since, done[count-1].since, now)
 	}
 	for _, w := range done {
 		r.unsyncedBytes -= w.bytes

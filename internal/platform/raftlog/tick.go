@@ -34,6 +34,9 @@ type timers struct {
 // Timing returns the replica's present Timing.
 func (r *Replica) Timing() Timing { return r.links.Timing() }
 
+// Slowness says in which way this replica is clearly slower than a peer, or returns "".
+func (r *Replica) Slowness() string { return r.judge.Slowness() }
+
 // clock returns for how long the replica has run.
 func (r *Replica) clock() time.Duration { return r.links.Clock(r.now) }
 

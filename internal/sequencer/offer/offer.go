@@ -1,10 +1,11 @@
 package offer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/cores"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 )
@@ -24,6 +25,7 @@ type Replica interface {
 type Meter struct {
 	replica Replica
 	self    string
+	network *config.Network
 
 	reach      gatewayReach
 	processors processors
@@ -31,36 +33,59 @@ type Meter struct {
 }
 
 // NewMeter returns the meter of the replica with the name self.
-func NewMeter(replica Replica, self string) *Meter {
-	return &Meter{replica: replica, self: self, reach: gatewayReach{links: map[string]*gatewayLink{}}}
+func NewMeter(replica Replica, self string, network *config.Network) *Meter {
+	return &Meter{replica: replica, self: self, network: network, reach: gatewayReach{links: map[string]*gatewayLink{}}}
 }
 
 // Reach returns what Measure last found, or nil.
 func (o *Meter) Reach() *raftlog.Reach { return o.measured }
 
 // Interval returns protocol.Heartbeat.Interval.
-func (o *Meter) Interval() uint64 { return o.reach.heartbeat }
+func (o *Meter) Interval(now time.Time) uint64 { return uint64(o.reach.clock(now)) }
 
 // Hear notes that a gateway has sent a frame.
 func (o *Meter) Hear(gateway string) { o.reach.hear(gateway) }
 
 // HearAck notes a gateway's answer to a heartbeat.
-func (o *Meter) HearAck(gateway string, ack *protocol.HeartbeatAck) {
-	o.reach.hearAck(gateway, ack)
+func (o *Meter) HearAck(now time.Time, gateway string, ack *protocol.HeartbeatAck) {
+	o.reach.hearAck(now, gateway, ack)
 }
 
 // AddReading takes a reading of the processor time.
-func (o *Meter) AddReading(reading cores.Use) { o.processors.add(reading) }
+func (o *Meter) AddReading(reading Reading) { o.processors.add(reading) }
 
 // Measure runs once in each heartbeat interval. It updates the replica's offer, and returns a report for the peers.
-func (o *Meter) Measure() *protocol.ChainStatusReport {
-	o.reach.advance(o.replica.Timing().Jitter)
+func (o *Meter) Measure(now time.Time) *protocol.ChainStatusReport {
+	o.reach.advance(now, o.replica.Timing().Jitter)
 	gateways, roundTrip := o.reach.useful()
 	leads := o.replica.Leader() == o.self
 	// A request takes one round trip to its gateway for two between the sequencers.
 	delay := roundTrip/2 + o.processors.delay(leads)
-	o.measured = &raftlog.Reach{Gateways: len(gateways), Delay: delay, IsDamaged: disk.FoundDamage()}
+	o.measured = &raftlog.Reach{
+		Gateways: len(gateways), Delay: delay, IsDamaged: disk.FoundDamage(),
+		RoundTrip: o.reach.usualRoundTrip(o.thatCount(gateways)), Stall: o.processors.stall(leads),
+		IsOverloaded: o.reach.ran < o.reach.overloadedUntil, IsFavored: o.isFavored(o.self),
+	}
 	return &protocol.ChainStatusReport{UsedMillicores: uint64(1000 * o.processors.used)}
+}
+
+// isFavored reports whether a node is in the zone that should lead, as network.toml now has it.
+func (o *Meter) isFavored(name string) bool {
+	if len(o.network.Zones) == 0 {
+		return false
+	}
+	topology := o.network.CurrentTopology()
+	node, _ := topology.Node(name)
+	return topology.Tuning.LeadZone != "" && topology.Zones[node.Host()] == topology.Tuning.LeadZone
+}
+
+// thatCount returns the gateways in the zone that should lead, or all of them if it has none. No distance to the other
+// zones then makes a healthy replica in that zone seem slow.
+func (o *Meter) thatCount(gateways []string) []string {
+	if !slices.ContainsFunc(gateways, o.isFavored) {
+		return gateways
+	}
+	return slices.DeleteFunc(gateways, func(gateway string) bool { return !o.isFavored(gateway) })
 }
 
 // HandleReport notes how much processor time the leader needs.

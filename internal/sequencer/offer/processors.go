@@ -1,7 +1,10 @@
 package offer
 
 import (
+	"cmp"
 	"context"
+	"runtime"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/cores"
@@ -13,24 +16,35 @@ import (
 
 const (
 	// ProcessorInterval is how often a replica measures its processor time.
-	ProcessorInterval = 500 * time.Millisecond
+	ProcessorInterval = 250 * time.Millisecond
 	// processorReadings is how many readings count. Only a shortage that lasts for all of them counts against a leader,
 	// and any of them counts against a follower.
-	processorReadings = 6
+	processorReadings = 9
+	// stallReadings is how many readings must show a stall: a leader's latest, or any of a follower's.
+	stallReadings = 3
+	// A process looks for stalls by sleeping for stallProbe. They count if they fill a tenth of the time.
+	stallProbe = 5 * time.Millisecond
 	// saturatedDelay stands for the delay of a replica that would need all the cores that it can have. The delay falls
 	// with the square of that share. So a leader makes way if it uses over four fifths of its cores, and a follower has
 	// about half as many again.
 	saturatedDelay = TolerableDelay * 3 / 2
 )
 
-// processors is what a replica knows of the processor time that it has, and that a leader needs. The unit is one core.
-type processors struct {
-	readings   []cores.Use // the latest, oldest first
-	used       float64     // by this process, in the last reading
-	leaderUses float64     // from the leader's last report
+// A Reading describes one ProcessorInterval.
+type Reading struct {
+	cores.Use
+	// Stall is for how long at a time the process was kept from running although cores were idle, as by a quota.
+	Stall time.Duration
 }
 
-func (p *processors) add(reading cores.Use) {
+// processors is what a replica knows of the processor time that it has, and that a leader needs. The unit is one core.
+type processors struct {
+	readings   []Reading // the latest, oldest first
+	used       float64   // by this process, in the last reading
+	leaderUses float64   // from the leader's last report
+}
+
+func (p *processors) add(reading Reading) {
 	p.readings = append(p.readings[max(0, len(p.readings)+1-processorReadings):], reading)
 	p.used = reading.Used
 }
@@ -53,17 +67,57 @@ func (p *processors) delay(leads bool) time.Duration {
 	return time.Duration(share * share * float64(saturatedDelay))
 }
 
+// stall returns the usual Reading.Stall. A noisy host stalls all replicas at random, so the measure favors the leader.
+func (p *processors) stall(leads bool) time.Duration {
+	readings := p.readings
+	if len(readings) < stallReadings {
+		return 0
+	} else if leads {
+		readings = readings[len(readings)-stallReadings:]
+	}
+	sorted := slices.SortedFunc(slices.Values(readings), func(a, b Reading) int { return cmp.Compare(b.Stall, a.Stall) })
+	return sorted[stallReadings-1].Stall
+}
+
 // WatchProcessors gives take readings of the processor time until ctx ends, if the system tells it.
-func WatchProcessors(ctx context.Context, take func(cores.Use)) {
+func WatchProcessors(ctx context.Context, take func(Reading)) {
 	meter := cores.NewMeter()
-	for {
-		if reading, ok := meter.Read(time.Now()); ok {
-			take(reading)
+	meter.Read(time.Now())
+	for probe := ProcessorInterval; ctx.Err() == nil; {
+		stall := probeStalls(probe)
+		use, ok := meter.Read(time.Now())
+		if !ok {
+			continue
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(ProcessorInterval):
+		// Without room, the probe may have waited for the process's own work.
+		if hasRoom := use.Spare >= 0.5 && use.Used < 0.6*float64(runtime.GOMAXPROCS(0)); !hasRoom {
+			stall = 0
+		}
+		take(Reading{use, stall})
+		probe = stallProbe
+	}
+}
+
+// probeStalls takes one ProcessorInterval, in sleeps of the given length, and returns usualStall of them.
+func probeStalls(probe time.Duration) time.Duration {
+	var overslept []time.Duration
+	began := time.Now()
+	for time.Since(began) < ProcessorInterval {
+		slept := time.Now()
+		time.Sleep(probe)
+		overslept = append(overslept, time.Since(slept)-probe)
+	}
+	return usualStall(overslept, time.Since(began))
+}
+
+// usualStall returns the greatest length such that the stalls of that length or more fill a tenth of the time. A timer may
+// be late by a millisecond on its own.
+func usualStall(stalls []time.Duration, within time.Duration) time.Duration {
+	slices.Sort(stalls)
+	for _, stall := range slices.Backward(stalls) {
+		if within -= 10 * stall; within <= 0 {
+			return max(stall-time.Millisecond, 0)
 		}
 	}
+	return 0
 }

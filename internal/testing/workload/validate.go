@@ -79,6 +79,8 @@ func (w *Workload) validateNetwork(p *problems) {
 	}
 	n := w.Network
 	p.require(w.Gateways() >= 1, "set network.gateways to at least 1")
+	p.require(n.LeadZone == "" || (n.Zones && slices.Contains([]string{"zone-1", "zone-2", "zone-3"}, n.LeadZone)),
+		"set network.zones to true and network.leadZone to zone-1, zone-2 or zone-3, or leave the latter out")
 	if ether := n.EscrowEther; ether != nil {
 		p.require(*ether >= 0 && *ether <= maxEscrowEther, "set network.escrowEther to between 0 and %g",
 			maxEscrowEther)

@@ -112,6 +112,7 @@ type Network struct {
 	Gateways        *int     `json:"gateways,omitempty"`
 	Standbys        bool     `json:"standbys,omitempty"`
 	Zones           bool     `json:"zones,omitempty"`
+	LeadZone        string   `json:"leadZone,omitempty"`
 	EscrowEther     *float64 `json:"escrowEther,omitempty"`
 	AccountGasShare *float64 `json:"accountGasShare,omitempty"`
 }

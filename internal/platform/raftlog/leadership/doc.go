@@ -3,7 +3,7 @@
 //
 //   - [Links] measures round trips, disks and jitter, with the envelopes that replicas send anyway.
 //   - [Timer] says when heartbeats and campaigns are due.
-//   - [Judge] has the one rule by which a leader that still runs makes way.
+//   - [Judge] says when a leader that still runs makes way: soon if it fails its clients, and later if it is merely slower.
 //
 // The package knows neither raft nor a disk, and is given the time. Peers are numbered from 1, as raft numbers them.
 package leadership

@@ -37,14 +37,16 @@ type Link struct {
 	// Silence is the time since the peer's latest envelope.
 	Silence time.Duration
 
-	isKnown   bool          // isKnown says that the incarnation has been heard.
-	beat      uint64        // beat is the Beat of the peer's latest envelope.
-	heardAt   time.Duration // heardAt is when that envelope arrived.
-	sentAt    time.Duration // sentAt is when the peer was last sent an envelope.
-	answered  time.Duration // answered is when the newest envelope left that the peer is known to have received.
-	roundTrip time.Duration // roundTrip is the last one that was measured.
-	writeTime time.Duration // writeTime is the peer's writeTimes.usual.
-	isDeaf    bool          // isDeaf says that the peer has long had no envelope from this replica.
+	isKnown    bool          // isKnown says that the incarnation has been heard.
+	beat       uint64        // beat is the Beat of the peer's latest envelope.
+	heardAt    time.Duration // heardAt is when that envelope arrived.
+	sentAt     time.Duration // sentAt is when the peer was last sent an envelope.
+	answered   time.Duration // answered is when the newest envelope left that the peer is known to have received.
+	roundTrip  time.Duration // roundTrip is the last one that was measured.
+	writeTime  time.Duration // writeTime is the peer's writeTimes.usual.
+	isDeaf     bool          // isDeaf says that the peer has long had no envelope from this replica.
+	usualTrip  Floor         // usualTrip is the floor of roundTrip.
+	usualWrite time.Duration // usualWrite is the floor of the peer's writes.
 	bid
 }
 
@@ -62,6 +64,7 @@ type Links struct {
 	// lastSilence is for how long, as of lastTick, the replica had not heard from those whom it needs.
 	lastSilence time.Duration
 	ownWrites   writeTimes
+	usualWrite  Floor // usualWrite is the floor of this replica's writes.
 
 	roundTrip, writeTime, jitter time.Duration // These are described at Timing.
 }
@@ -87,11 +90,12 @@ func (l *Links) Add() *Link {
 // SetVoters gives the numbers of the replicas that count toward a majority.
 func (l *Links) SetVoters(voters []uint64) { l.voters = voters }
 
-// NoteWrite measures a write of the replica's own disk that has just ended.
-func (l *Links) NoteWrite(queuedAt, now time.Time) {
+// NoteWrite measures a write of the replica's own disk that has just ended. Its parts were queued from queuedAt to lastQueuedAt.
+func (l *Links) NoteWrite(queuedAt, lastQueuedAt, now time.Time) {
 	w := l.ownWrites
 	took := max(min(now.Sub(queuedAt), now.Sub(w.endedAt)), 0)
 	l.ownWrites = writeTimes{endedAt: now, last: took, usual: min(took, w.last)}
+	l.usualWrite.Add(l.Clock(now), now.Sub(lastQueuedAt)) // took is too short if the last write was reported late.
 }
 
 // Clock returns for how long the replica has run. The time since a tick counts as at most one heartbeat interval.
@@ -220,6 +224,11 @@ func (l *Links) answerTime(writes time.Duration) time.Duration {
 	})
 }
 
+// usualAnswerTime is answerTime by the floors of the peers that are heard.
+func (l *Links) usualAnswerTime(writes time.Duration) time.Duration {
+	return l.ofMajority(0, l.ifHeard(func(p *Link) time.Duration { return p.usualTrip.Value() + writes*p.usualWrite }))
+}
+
 // IsStatusDue reports whether a peer has gone without an envelope for as long as it may.
 func (l *Links) IsStatusDue(now time.Time, p *Link) bool {
 	return l.Clock(now)-p.sentAt >= l.statusInterval()
@@ -230,16 +239,18 @@ func (l *Links) Stamp(now time.Time, p *Link, envelope *protocol.Raft) {
 	p.sentAt = l.Clock(now)
 	envelope.Beat, envelope.Echo, envelope.HeldUs = micros(p.sentAt), p.beat, micros(p.sentAt-p.heardAt)
 	envelope.Unheard, envelope.WriteUs = p.Silence >= l.LostAfter(), micros(l.ownWrites.usual)
+	envelope.UsualWriteUs = micros(l.usualWrite.Value())
 }
 
 // Hear records the times in a peer's envelope. knowsThisStart says that it was made for this replica's incarnation.
 func (l *Links) Hear(now time.Time, p *Link, envelope *protocol.Raft, knowsThisStart bool) {
 	p.isKnown, p.Silence = true, 0
 	p.beat, p.heardAt, p.writeTime = envelope.Beat, l.Clock(now), fromMicros(envelope.WriteUs)
-	p.isDeaf = envelope.Unheard && knowsThisStart
+	p.isDeaf, p.usualWrite = envelope.Unheard && knowsThisStart, fromMicros(envelope.UsualWriteUs)
 	if sent := time.Duration(envelope.Echo) * time.Microsecond; knowsThisStart && p.answered <= sent && sent <= p.heardAt {
 		p.answered = sent
 		p.roundTrip = max(p.heardAt-sent-fromMicros(envelope.HeldUs), 0)
+		p.usualTrip.Add(p.heardAt, p.roundTrip)
 	}
 }
 

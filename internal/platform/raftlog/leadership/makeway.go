@@ -7,8 +7,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-// One rule decides whether a leader that still runs must make way. Every replica measures what it could deliver as the
-// leader, its offer, and tells its peers. A leader makes way for a peer that has outbid it for a while.
+// Every replica measures what it could deliver as the leader, its offer, and tells its peers. A leader makes way for a peer
+// that has outbid it for a while. This file has the rule for a leader that fails its clients, which acts within a failover's
+// time. quickest.go has the rule for one that is merely slower.
 //
 // Both of them must find that the peer outbids the leader. Each compares its own newest offer with an older one of the
 // other's. So trouble that strikes all replicas at once, or that leaves them all at once, misleads only one of the two,
@@ -25,6 +26,8 @@ const (
 	// offerMemory is about how long a follower's offer takes to recover, so that one good moment does not win the lead.
 	// A follower remembers a leader's bad moment for as long.
 	offerMemory = time.Second
+	// writesPerCommit counts the write in progress, for which an entry waits, and the entry's own.
+	writesPerCommit = 2
 )
 
 // An offer is what a replica could deliver as the leader.
@@ -32,6 +35,10 @@ type offer struct {
 	isFit    bool          // isFit is false if the replica could deliver nothing.
 	gateways uint64        // gateways counts those whose requests would reach the replica.
 	delay    time.Duration // delay is what the replica's links, disk and processors would add to each commit.
+	// receipt is what a receipt would usually take. It is zero if the replica does not compete by that.
+	receipt    time.Duration
+	toGateways time.Duration // toGateways is Reach.RoundTrip, which is a part of receipt.
+	isFavored  bool          // isFavored is Reach.IsFavored.
 }
 
 // A Reach is what only the state machine can measure of its replica's offer.
@@ -42,6 +49,12 @@ type Reach struct {
 	Delay time.Duration
 	// IsDamaged says that the replica may be unable to answer repeats, and should make way for an equal one that is sound.
 	IsDamaged bool
+	// RoundTrip is the usual one to the gateways, and Stall is for how long the process is usually kept from running.
+	RoundTrip, Stall time.Duration
+	// IsOverloaded says that requests wait for this leader in such numbers that its links and its disk seem slow.
+	IsOverloaded bool
+	// IsFavored says that the operator wants this replica to lead.
+	IsFavored bool
 }
 
 // A Judge is the state of the rule at one replica.
@@ -54,6 +67,9 @@ type Judge struct {
 	diskDelay time.Duration
 	// outbidFor is the time that counts toward patience. It is negative after an attempt to make way.
 	outbidFor time.Duration
+	// competes says that receipts wait for this log, so that the quickest replica should lead it.
+	competes bool
+	race
 }
 
 // NewJudge returns the Judge of a replica that is fit to lead, and has a nil Reach.
@@ -65,7 +81,7 @@ func NewJudge(links *Links) *Judge {
 
 // Advise gives the state machine's part of the replica's offer. A nil Reach stands for one gateway that adds no delay.
 func (j *Judge) Advise(reach *Reach, isUnfit bool) {
-	j.reach, j.isUnfit = Reach{Gateways: 1}, isUnfit
+	j.reach, j.isUnfit, j.competes = Reach{Gateways: 1}, isUnfit, reach != nil
 	if reach != nil {
 		j.reach = *reach
 	}
@@ -78,6 +94,8 @@ type bid struct {
 	chosenAt   time.Duration // chosenAt is Links.Clock as of the last attempt to make way for the peer.
 	// isOutbidUntil is the reading of that clock until which this replica claims to outbid the peer.
 	isOutbidUntil time.Duration
+	// aheadFor is the time that counts toward the peer's winning the lead by being quicker.
+	aheadFor time.Duration
 }
 
 // damageDelay returns the least delay that this replica offers. With damage, outbids finds it only just intolerable, for
@@ -113,27 +131,30 @@ func (j *Judge) worth(o offer) float64 {
 // UpdateOffer measures this replica's offer, once in each tick. A follower is judged by its recent worst, and a leader as
 // it is now. diskDelay is for how long the oldest pending write has waited.
 func (j *Judge) UpdateOffer(leads bool, diskDelay, passed time.Duration) {
-	const writes = 2 // An entry waits for the write in progress, and then for its own.
-	ownDisk := max(writes*j.links.ownWrites.usual, diskDelay)
-	delay := min(max(j.links.answerTime(writes), ownDisk)+j.reach.Delay, never)
+	ownDisk := max(writesPerCommit*j.links.ownWrites.usual, diskDelay)
+	delay := min(max(j.links.answerTime(writesPerCommit), ownDisk)+j.reach.Delay, never)
 	if remembered := float64(j.offer.delay) * (1 - passed.Seconds()/offerMemory.Seconds()); !leads {
 		delay = max(delay, time.Duration(remembered))
 		j.outbidFor = 0
 	}
 	j.offer = offer{isFit: !j.isUnfit, gateways: uint64(j.reach.Gateways), delay: max(delay, j.damageDelay(leads))}
+	j.offer.toGateways, j.offer.isFavored = j.reach.RoundTrip, j.reach.IsFavored
+	j.offer.receipt = j.bidReceipt(leads)
 	j.diskDelay = diskDelay
 }
 
 // Stamp adds this replica's offer to an envelope that Links.Stamp has just completed.
 func (j *Judge) Stamp(p *Link, envelope *protocol.Raft) {
 	envelope.Gateways, envelope.DelayUs = j.offer.gateways, max(micros(j.offer.delay), 1)
+	envelope.ReceiptUs, envelope.ToGatewaysUs, envelope.Favored = micros(j.offer.receipt), micros(j.offer.toGateways), j.offer.isFavored
 	envelope.Outbids = envelope.Unheard || p.sentAt < p.isOutbidUntil
 }
 
 // Hear records the offer in an envelope that Links.Hear has just been given.
 func (j *Judge) Hear(p *Link, envelope *protocol.Raft) {
 	p.offer = offer{isFit: envelope.CanLead, gateways: envelope.Gateways, delay: fromMicros(envelope.DelayUs)}
-	p.claimsMore = envelope.Outbids
+	p.offer.receipt, p.offer.toGateways = fromMicros(envelope.ReceiptUs), fromMicros(envelope.ToGatewaysUs)
+	p.offer.isFavored, p.claimsMore = envelope.Favored, envelope.Outbids
 	if envelope.Leading && j.outbids(j.offer, p.offer) {
 		p.isOutbidUntil = p.heardAt + offerMemory
 	}
@@ -142,6 +163,8 @@ func (j *Judge) Hear(p *Link, envelope *protocol.Raft) {
 // A Ruling makes a leader give way.
 type Ruling struct {
 	Successor uint64
+	// IsByOrder says that nothing is wrong with the leader, and that the operator favors the successor.
+	IsByOrder bool
 	// StepsDown says that the leader's links are slow. A hand-over would wait for them, and the others can elect without.
 	StepsDown bool
 	// Evidence has both offers, as alternating keys and values for a log line.
@@ -151,6 +174,17 @@ type Ruling struct {
 // Rule returns a Ruling if this leader has been outbid for long enough, or else nil. It follows UpdateOffer. couldSucceed
 // reports whether a peer could take over at once.
 func (j *Judge) Rule(passed time.Duration, couldSucceed func(id uint64) bool) *Ruling {
+	ruling := j.ruleOnFailure(passed, couldSucceed)
+	if ruling == nil {
+		ruling = j.ruleOnSpeed(passed, couldSucceed)
+	}
+	if ruling != nil {
+		ruling.StepsDown = j.links.answerTime(0) > j.links.TolerableDelay
+	}
+	return ruling
+}
+
+func (j *Judge) ruleOnFailure(passed time.Duration, couldSucceed func(id uint64) bool) *Ruling {
 	id, p := j.bestBidder(couldSucceed)
 	if p == nil && j.outbidFor >= 0 {
 		j.outbidFor = max(j.outbidFor-passed/2, 0)
@@ -161,9 +195,8 @@ func (j *Judge) Rule(passed time.Duration, couldSucceed func(id uint64) bool) *R
 	}
 	j.outbidFor = patience - handOverInterval
 	p.chosenAt = j.links.ran
-	roundTrip := j.links.answerTime(0)
-	return &Ruling{Successor: id, StepsDown: roundTrip > j.links.TolerableDelay, Evidence: []any{
-		"fit", j.offer.isFit, "gateways", j.offer.gateways, "roundTrip", roundTrip,
+	return &Ruling{Successor: id, Evidence: []any{
+		"fit", j.offer.isFit, "gateways", j.offer.gateways, "roundTrip", j.links.answerTime(0),
 		"disk", max(j.links.ownWrites.usual, j.diskDelay), "gatewaysAndProcessors", j.reach.Delay,
 		"itsGateways", p.offer.gateways, "itsDelay", p.offer.delay,
 	}}

@@ -1,0 +1,50 @@
+package offer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
+)
+
+const ms = time.Millisecond
+
+func TestStallsCountOnlyIfTheyFillATenthOfTheTime(t *testing.T) {
+	for _, c := range []struct {
+		long int
+		want time.Duration
+	}{{0, 0}, {2, 0}, {3, 9 * ms}, {12, 9 * ms}} {
+		stalls := append(slices.Repeat([]time.Duration{ms / 2}, 20), slices.Repeat([]time.Duration{10 * ms}, c.long)...)
+		if got := usualStall(stalls, ProcessorInterval); got != c.want {
+			t.Errorf("%d stalls of 10 ms count as %v, want %v", c.long, got, c.want)
+		}
+	}
+}
+
+func TestStallsCountAgainstALeaderOnlyWhileTheyGoOn(t *testing.T) {
+	var p processors
+	for i, step := range []struct{ stall, asLeader, asFollower time.Duration }{
+		{20, 0, 0}, {10, 0, 0}, {30, 10, 10}, {0, 0, 10}, {40, 0, 20},
+	} {
+		p.add(Reading{Stall: step.stall})
+		if p.stall(true) != step.asLeader || p.stall(false) != step.asFollower {
+			t.Errorf("after reading %d: %d as the leader and %d as a follower, want %+v", i, p.stall(true), p.stall(false), step)
+		}
+	}
+}
+
+func TestTheRoundTripToTheGatewaysIsThatOfTheirRequests(t *testing.T) {
+	r, now := gatewayReach{links: map[string]*gatewayLink{}}, time.Unix(0, 0)
+	for beat := range uint64(40) {
+		now = now.Add(timing.HeartbeatInterval)
+		r.advance(now, 0)
+		sent := uint64(r.clock(now))
+		r.hearAck(now.Add(ms), "idle", &protocol.HeartbeatAck{Interval: sent})
+		r.hearAck(now.Add(20*ms), "busy", &protocol.HeartbeatAck{Interval: sent, Submitted: 100 * beat})
+	}
+	if got := r.usualRoundTrip([]string{"busy", "idle"}); got < 19*ms || got > 20*ms {
+		t.Errorf("the round trip is %v, want nearly the busy gateway's 20 ms", got)
+	}
+}
