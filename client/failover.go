@@ -4,12 +4,13 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 )
 
 var errSilent = errors.New("the node is silent")
 
-// attempt is method.attempt, but leaves a silent gateway early if the method is urgent. The retry of a large call does
-// not, because on a slow link a probe would wait behind the upload.
+// attempt is method.attempt, but leaves a silent or limping gateway early if the method is urgent. The retry of a large
+// call does not, because on a slow link a probe would wait behind the upload.
 func (e *endpoints) attempt(ctx context.Context, m method, node string, calls []*rpcCall, isRetry bool, t *turn) {
 	transport := untilSilence(isRetry)
 	if m.mayWait {
@@ -24,6 +25,7 @@ func (e *endpoints) attempt(ctx context.Context, m method, node string, calls []
 		watched, cancel := context.WithCancelCause(request.Context())
 		defer cancel(nil)
 		defer e.silences.Watch(node, e.urls(), func() { cancel(errSilent) })()
+		defer func(began time.Time) { e.pool.LeaveIfLimping(time.Since(began), node) }(time.Now())
 		return e.overflow.send(request.WithContext(watched), transport, t)
 	})
 }

@@ -18,9 +18,15 @@ var urgent = method{name: "who", ifUnanswered: ErrUnavailable, isUrgent: true}
 
 // namedGateway starts a gateway that answers the method "who" with its name. Each request first passes through before.
 func namedGateway(t *testing.T, name string, before func(*http.Request)) string {
+	return gatewayWithTiming(t, name, before, func() string { return "" })
+}
+
+// gatewayWithTiming is namedGateway with a Server-Timing header.
+func gatewayWithTiming(t *testing.T, name string, before func(*http.Request), timing func() string) string {
 	methods := jsonrpc.Handler(jsonrpc.Methods{"who": scripted(name), "keelhaul_slots": scripted([]object{{"accepting": true}})})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		before(r)
+		w.Header().Set("Server-Timing", timing())
 		methods.ServeHTTP(w, r)
 	}))
 	t.Cleanup(server.Close)
@@ -58,4 +64,46 @@ func TestAGatewayIsNotSilentWhileNoOtherDoesBetter(t *testing.T) {
 	if new(rpcclient.Silences).IsSilent(urls[0], urls) {
 		t.Fatal("a slow link to all gateways is taken for one's silence")
 	}
+}
+
+func TestWhichGatewayLimps(t *testing.T) {
+	type way struct{ ToGatewayMs, ToLeaderMs time.Duration }
+	of := func(w way) rpcclient.Way {
+		return rpcclient.Way{ToGateway: w.ToGatewayMs * time.Millisecond, ToLeader: w.ToLeaderMs * time.Millisecond}
+	}
+	for _, c := range readCases[struct {
+		About      string
+		Own, Other way
+		Limps      bool
+	}](t, "limps.json") {
+		if got := of(c.Own).LimpsBeside(of(c.Other)); got != c.Limps {
+			t.Errorf("%s, and it limps: %t", c.About, got)
+		}
+	}
+}
+
+func TestAClientLeavesALimpingGatewayAndComesBack(t *testing.T) {
+	t.Parallel()
+	var ownTiming atomic.Value
+	ownTiming.Store("proxy;dur=1, leader;dur=60000")
+	e := newEndpoints([]string{
+		gatewayWithTiming(t, "own", func(*http.Request) { time.Sleep(10 * time.Millisecond) }, func() string { return ownTiming.Load().(string) }),
+		gatewayWithTiming(t, "other", func(*http.Request) {}, func() string { return "leader;dur=0.4" }),
+	})
+	awaitAnswerOf := func(want string) {
+		var name string
+		for began := time.Now(); name != want; time.Sleep(10 * time.Millisecond) {
+			if err := e.call(t.Context(), urgent, &name); err != nil || time.Since(began) > time.Minute {
+				t.Fatalf("%s gets no call: %v", want, err)
+			}
+		}
+	}
+	awaitAnswerOf("other")
+	for began := time.Now(); rpcclient.IsWorthReturning(e.urls()[0], e.urls()[1]); { // A probe may time out.
+		if time.Since(began) > time.Minute {
+			t.Fatal("the client would go back to a gateway that still limps")
+		}
+	}
+	ownTiming.Store("leader;dur=0.4")
+	awaitAnswerOf("own")
 }

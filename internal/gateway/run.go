@@ -18,7 +18,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		return err
 	}
 	knowsRules := func() bool { return g.leaderSigner.Load() != nil && !n.MayLackChains() }
-	n.Mux.Handle("/{$}", holdUntilReady(knowsRules, g.stalls.closingAfterOldRequests(root)))
+	n.Mux.Handle("/{$}", holdUntilReady(knowsRules, g.tellingLeaderTiming(g.stalls.closingAfterOldRequests(root))))
 	chains := holdUntilReady(knowsRules, &chainRouter{gateway: g, root: root})
 	n.Mux.Handle("/chain/{chain}", chains)
 	n.Mux.Handle("/chain/{chain}/{$}", chains)

@@ -95,6 +95,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 	}
 	for _, gateway := range s.host.Gateways() {
 		heartbeat.OldestWaiting = oldestWaiting[gateway]
+		heartbeat.RoundTripUs = uint64(s.offer.SlowRoundTrip(gateway).Microseconds())
 		s.host.Send(gateway, new(heartbeat))
 	}
 }

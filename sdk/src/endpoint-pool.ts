@@ -1,6 +1,7 @@
 import { type Client, type Hex, sha256, stringToBytes } from 'viem'
 import { InvalidReceiptError, isBusy, isForGood, isReason, isWrongRequest, KeelhaulError, NetworkReplacedError, type Reason } from './errors.js'
 import { Return, Silences } from './failover.js'
+import { findBetter, Limps } from './limp.js'
 import { type Access, Link, sharedAccess } from './link.js'
 import { Overflow } from './overflow.js'
 import { pacer, sleep, Turns } from './pacing.js'
@@ -98,6 +99,7 @@ export class EndpointPool {
   private preferred = 0
   private readonly toFirst = new Return()
   private readonly silences = new Silences()
+  private readonly limps = new Limps()
   private readonly overflow = new Overflow()
   private readonly waitChecks = new Turns(2)
 
@@ -197,7 +199,9 @@ export class EndpointPool {
       const node = (first + attempt) % this.links.length
       const link = this.links[node] as Link
       const urgency = method.urgent ? this.urgency(link, method, pending) : undefined
+      const sentMs = performance.now()
       await send(link, method, pending, attempt > 0, urgency)
+      if (urgency) void this.leaveIfLimping(performance.now() - sentMs, node)
       const nodeWorks = pending.some(isAnswered)
       pending = this.dropHopeless(method, toSendAgain(method, pending))
       if (pending.length === 0) {
@@ -214,13 +218,25 @@ export class EndpointPool {
     for (const call of pending) giveUp(method, call)
   }
 
-  /** Prefers the first node again once it has heard from the leader that a chain gets promises. It never fails. */
+  /** Prefers a better node if the preferred one, at which a call has taken that long, limps. It never fails. */
+  private async leaveIfLimping(tookMs: number, node: number) {
+    const { links, preferred } = this
+    if (preferred % links.length !== node) return
+    const better = await this.limps.note(tookMs, links[node] as Link, links)
+    if (better && this.preferred === preferred) this.preferred = links.indexOf(better)
+  }
+
+  /**
+   * Prefers the first node again once it has heard from the leader that a chain gets promises, unless it limps. It never
+   * fails.
+   */
   private async returnIfDue() {
     if (this.preferred % this.links.length === 0 || !this.toFirst.isDue()) return
     const link = this.links[0] as Link
     const call = new RpcCall([], (slots: { accepting: boolean }[]) => slots.some((slot) => slot.accepting))
     await send(link, { name: 'keelhaul_slots' }, [call], false)
     if (call.outcome.error || !call.outcome.result) return
+    if ((await findBetter(link, [this.links[this.preferred % this.links.length] as Link])).better) return
     this.preferred = 0
     this.toFirst.done()
   }

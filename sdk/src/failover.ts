@@ -8,7 +8,7 @@ const headStartMs = 100
 /** How much longer it has once another has answered, beyond the time that the other took. */
 const lastChanceMs = 50
 /** How long a check lasts if no node answers. */
-const maxCheckMs = 2_000
+export const maxCheckMs = 2_000
 /** How many other nodes a check probes. One of them may have failed with the suspect. */
 const maxAlternatives = 2
 /** The least time between two questions whether a client's first node works again. */
@@ -49,9 +49,14 @@ export class Silences {
   }
 }
 
-async function checkSilence(node: Link, nodes: readonly Link[]): Promise<boolean> {
+/** Returns the other nodes that a check of one probes. */
+export function alternativesTo(node: Link, nodes: readonly Link[]): Link[] {
   const at = nodes.indexOf(node)
-  const others = [...nodes.slice(at + 1), ...nodes.slice(0, Math.max(at, 0))].slice(0, maxAlternatives)
+  return [...nodes.slice(at + 1), ...nodes.slice(0, Math.max(at, 0))].slice(0, maxAlternatives)
+}
+
+async function checkSilence(node: Link, nodes: readonly Link[]): Promise<boolean> {
+  const others = alternativesTo(node, nodes)
   if (others.length === 0) return false
   const suspicion = new AbortController()
   const { signal } = suspicion

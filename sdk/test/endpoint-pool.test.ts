@@ -4,8 +4,9 @@ import { test } from 'node:test'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { createClient, http, zeroHash } from 'viem'
 import { EndpointPool } from '../src/endpoint-pool.js'
+import { limpsBeside, type Way } from '../src/limp.js'
 import { Turns } from '../src/pacing.js'
-import { scripted, serve, serveMethods } from './support.js'
+import { readCases, scripted, serve, serveMethods } from './support.js'
 
 test('a client turns to a listed gateway, with its API key, when its own has gone', async (t) => {
   const asked: (string | undefined)[] = []
@@ -100,4 +101,29 @@ test('a forgotten chain leaves an unknown outcome unknown', async (t) => {
   const pool = new EndpointPool([await serveMethods(t, { write: scripted('outcome_unknown', 'pruned') })])
   for (const reason of ['outcome_unknown', 'pruned'])
     await assert.rejects(pool.call({ name: 'write', writes: true }, String), { reason })
+})
+
+test('which gateway limps', () => {
+  type Row = Record<keyof Way, bigint>
+  const wayOf = (row: Row) => ({ toGatewayMs: Number(row.toGatewayMs), toLeaderMs: Number(row.toLeaderMs) })
+  for (const c of readCases<{ about: string; own: Row; other: Row; limps: boolean }>('limps.json'))
+    assert.equal(limpsBeside(wayOf(c.own), wayOf(c.other)), c.limps, c.about)
+})
+
+test('a client leaves a limping gateway, and comes back', async (t) => {
+  const timings = { own: 'proxy;dur=1, leader;dur=60000', other: 'leader;dur=0.4' }
+  const gateway = (name: keyof typeof timings) =>
+    serve(t, async (_, response) => {
+      await sleep(10)
+      response.setHeader('Server-Timing', timings[name])
+      response.end(JSON.stringify([{ id: 0, result: [{ name, accepting: true }] }]))
+    })
+  const pool = new EndpointPool([await gateway('own'), await gateway('other')])
+  const awaitAnswerOf = async (name: string) => {
+    const end = Date.now() + 60_000
+    while ((await pool.call({ name: 'who', urgent: true }, ([slot]) => slot.name)) !== name) assert.ok(Date.now() < end)
+  }
+  await awaitAnswerOf('other')
+  timings.own = timings.other
+  await awaitAnswerOf('own')
 })

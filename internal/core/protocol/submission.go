@@ -51,6 +51,8 @@ type Heartbeat struct {
 	HasRelease6 bool `pb:"320"`
 	// LogEnd is the last entry on the sender's disk, committed or not. If the disk has none, it is the last of its log.
 	LogEnd Basis `pb:"210"`
+	// RoundTripUs is what the slower round trips between the sender and this gateway have lately taken.
+	RoundTripUs uint64 `pb:"480"`
 	// Applied is the last entry that the sender has applied. It is zero if the sender sets no Answer.Basis.
 	Applied Basis `pb:"164"`
 }

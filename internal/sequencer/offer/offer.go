@@ -51,6 +51,14 @@ func (o *Meter) HearAck(now time.Time, gateway string, ack *protocol.HeartbeatAc
 	o.reach.hearAck(now, gateway, ack)
 }
 
+// SlowRoundTrip returns what the slower round trips to a gateway keep taking, or 0.
+func (o *Meter) SlowRoundTrip(gateway string) time.Duration {
+	if link := o.reach.links[gateway]; link != nil {
+		return link.slowTrip.Value()
+	}
+	return 0
+}
+
 // AddReading takes a reading of the processor time.
 func (o *Meter) AddReading(reading Reading) { o.processors.add(reading) }
 

@@ -48,3 +48,18 @@ func TestTheRoundTripToTheGatewaysIsThatOfTheirRequests(t *testing.T) {
 		t.Errorf("the round trip is %v, want nearly the busy gateway's 20 ms", got)
 	}
 }
+
+func TestAGatewayIsSlowIfItKeepsStallingButNotIfItStallsOnce(t *testing.T) {
+	o, now := NewMeter(nil, "", nil), time.Unix(0, 0)
+	for beat := range 8 * tripsPerRound {
+		now = now.Add(timing.HeartbeatInterval)
+		o.reach.advance(now, 0)
+		for gateway, stalls := range map[string]bool{"starved": beat%3 == 0, "paused": beat > 6*tripsPerRound} {
+			roundTrip := map[bool]time.Duration{false: ms, true: 10 * ms}[stalls]
+			o.HearAck(now.Add(roundTrip), gateway, &protocol.HeartbeatAck{Interval: o.Interval(now)})
+		}
+	}
+	if starved, paused := o.SlowRoundTrip("starved"), o.SlowRoundTrip("paused"); starved != 10*ms || paused != ms {
+		t.Errorf("the round trips are %v and %v, want 10 and 1 ms", starved, paused)
+	}
+}

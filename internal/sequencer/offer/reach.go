@@ -28,12 +28,16 @@ const (
 	// A gateway's weight is its recent requests, each of which fades over trafficMemory, and idleWeight more.
 	trafficMemory = time.Second
 	idleWeight    = 10
+	// tripsPerRound is how many heartbeats a leader sends in 300 ms.
+	tripsPerRound = 12
 )
 
 // A gatewayLink is what a replica knows of a gateway that it hears. Its times are readings of gatewayReach.clock.
 type gatewayLink struct {
 	roundTrip time.Duration    // without the wait behind the gateway's own frames
 	usualTrip leadership.Floor // of all round trips
+	slowTrip  leadership.Floor // of the second slowest of each tripsPerRound, which shows a gateway's stalls too
+	round     []time.Duration  // the round trips since the last sample of slowTrip
 	heardAt   time.Duration    // when the gateway's last message came
 	usefulAt  time.Duration    // when the link was last not known to be useless
 	submitted uint64           // from the last acknowledgement
@@ -67,6 +71,11 @@ func (r *gatewayReach) hearAck(now time.Time, gateway string, ack *protocol.Hear
 	link, at := r.hear(gateway), r.clock(now)
 	roundTrip := at - time.Duration(min(ack.Interval, uint64(at)))
 	link.usualTrip.Add(at, roundTrip)
+	if link.round = append(link.round, roundTrip); len(link.round) == tripsPerRound {
+		slices.Sort(link.round)
+		link.slowTrip.Add(at, link.round[tripsPerRound-2])
+		link.round = link.round[:0]
+	}
 	if roundTrip <= uselessRoundTrip {
 		link.usefulAt = at
 	}

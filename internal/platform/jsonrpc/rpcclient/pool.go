@@ -19,6 +19,7 @@ type Pool struct {
 	urls      func() []string
 	preferred atomic.Int32 // the index of the endpoint to try first, modulo the number of endpoints
 	toFirst   Return
+	limps     Limps
 
 	mu sync.Mutex
 	// abandoned is the time that attempts have waited before their contexts ended, since one last had an outcome.

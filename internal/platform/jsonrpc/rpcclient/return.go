@@ -49,24 +49,30 @@ func (r *Return) Done(now time.Time) {
 	r.dueAt, r.returnedAt = time.Time{}, now
 }
 
-// TakesRequests reports whether a gateway answers in time, and has heard from the leader that a chain gets promises.
-func TakesRequests(gateway string) bool {
+// IsWorthReturning reports whether a gateway answers in time, has heard from the leader that a chain gets promises, and
+// does not limp beside the one that the client uses now.
+func IsWorthReturning(gateway, current string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), returnPause)
 	defer cancel()
 	type slot struct{ Accepting bool }
 	var slots []slot
-	return Direct.Call(ctx, gateway, &slots, "keelhaul_slots") == nil && slices.Contains(slots, slot{true})
+	if Direct.Call(ctx, gateway, &slots, "keelhaul_slots") != nil || !slices.Contains(slots, slot{true}) {
+		return false
+	}
+	better, _ := findBetter(gateway, []string{current})
+	return better == ""
 }
 
-// ReturnIfDue makes a pool of gateways prefer its first again once that takes requests. Call it with each use of the
+// ReturnIfDue makes a pool of gateways prefer its first again once that is worth it. Call it with each use of the
 // pool. It asks now and then, in the background, while another is preferred.
 func (p *Pool) ReturnIfDue() {
 	urls := p.urls()
-	if int(p.preferred.Load())%len(urls) == 0 || !p.toFirst.IsDue(time.Now()) {
+	current := int(p.preferred.Load()) % len(urls)
+	if current == 0 || !p.toFirst.IsDue(time.Now()) {
 		return
 	}
 	go func() {
-		if TakesRequests(urls[0]) {
+		if IsWorthReturning(urls[0], urls[current]) {
 			p.preferred.Store(0)
 			p.toFirst.Done(time.Now())
 		}

@@ -3,7 +3,6 @@ package rpcclient
 import (
 	"context"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 )
@@ -56,8 +55,7 @@ func (s *Silences) Watch(server string, servers []string, onSilence func()) (sto
 }
 
 func checkSilence(server string, servers []string) bool {
-	at := slices.Index(servers, server)
-	others := slices.Concat(servers[at+1:], servers[:max(at, 0)])
+	others := othersAfter(server, servers)
 	if len(others) == 0 {
 		return false
 	}

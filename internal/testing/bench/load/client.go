@@ -40,7 +40,7 @@ type client struct {
 
 	own        int // the gateway with which the client began
 	toOwn      rpcclient.Return
-	isChecking atomic.Bool // set while the gateway is checked for silence
+	isChecking atomic.Bool // set while the gateway is checked for silence, or left
 
 	// mu guards the fields below.
 	mu         sync.Mutex
@@ -259,7 +259,11 @@ func (c *client) checkTimeouts(ctx context.Context, now history.Time) {
 	case waited.Duration() >= rpcclient.SuspectAfter:
 		c.leaveIfSilent(conn, gateway)
 	case gateway != c.own:
-		c.returnIfDue(ctx)
+		c.returnIfDue(ctx, gateway)
+	}
+	if conn != nil {
+		c.noteWait(gateway, waited.Duration())
+		c.leaveIfLimping(ctx, conn, gateway)
 	}
 }
 

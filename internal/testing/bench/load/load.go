@@ -55,6 +55,7 @@ type Generator struct {
 	checkers     []*checker
 	poller       *poll.Poller
 	silences     rpcclient.Silences
+	limps        []limpCheck // by gateway
 
 	start      atomic.Pointer[time.Time]
 	open       atomic.Int64 // requests that are scheduled and have not ended
@@ -74,6 +75,7 @@ func New(run *history.Run, gateways []string, label string) *Generator {
 		ended: make(chan *history.Request, endedQueueLength),
 	}
 	g.tokens = make([]common.Address, chains)
+	g.limps = make([]limpCheck, len(gateways))
 	g.start.Store(new(time.Now()))
 	for range 1 + int(w.PeakRate())/run.Shares/ratePerChecker {
 		g.checkers = append(g.checkers, &checker{Generator: g, signatures: map[signedBatch]error{}})

@@ -1,0 +1,145 @@
+package rpcclient
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// A gateway limps if it answers, but a request would be clearly quicker by way of another. Its answer to a probe says how
+// far away the leader is, and the probe itself shows how far away the gateway is. The SDK has the same rules.
+
+const (
+	// A client checks its gateway after slowCallsToCheck calls that each took slowCall or longer.
+	slowCall         = 8 * time.Millisecond
+	slowCallsToCheck = 3
+	// checkPause is the least time between two checks. It doubles, up to maxCheckPause, while the leader is far away and no
+	// gateway is better.
+	checkPause, maxCheckPause = time.Second, 16 * time.Second
+	// farLeader is the least round trip to the leader with which a gateway can limp.
+	farLeader = 5 * time.Millisecond
+)
+
+// A Way is the two round trips of a request through one gateway.
+type Way struct{ ToGateway, ToLeader time.Duration }
+
+// LimpsBeside reports whether a client should leave w for the other way. That must be clearly quicker, and its gateway in
+// far better shape, so that clients do not crowd from one overloaded gateway to the next.
+func (w Way) LimpsBeside(other Way) bool {
+	isQuicker := other.ToGateway+other.ToLeader < (w.ToGateway+w.ToLeader)*3/4-3*time.Millisecond
+	return isQuicker && w.ToLeader >= farLeader && w.ToLeader >= 3*other.ToLeader
+}
+
+var leaderTiming = regexp.MustCompile(`\bleader;dur=([0-9]{1,7}(?:\.[0-9]+)?)`)
+
+// probeWay measures the way through a gateway. ok is false unless the gateway answers, and has a leader.
+func probeWay(ctx context.Context, gateway string) (way Way, ok bool) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, gateway, nil)
+	if err != nil {
+		return way, false
+	}
+	began := time.Now()
+	response, err := HTTPClient.Do(request)
+	if err != nil {
+		return way, false
+	}
+	defer response.Body.Close()
+	way.ToGateway = time.Since(began)
+	_, _ = io.CopyN(io.Discard, response.Body, progressBytes) // Only then is the connection used again.
+	for _, timing := range response.Header.Values("Server-Timing") {
+		if match := leaderTiming.FindStringSubmatch(timing); match != nil {
+			ms, _ := strconv.ParseFloat(match[1], 64) // The pattern admits only numbers.
+			way.ToLeader, ok = time.Duration(ms*float64(time.Millisecond)), true
+		}
+	}
+	return way, ok
+}
+
+// findBetter returns the first of others beside which a gateway limps, or "". isFar says that the leader is far from that
+// gateway. Only then are others probed, each twice, since the first probe may have to connect.
+func findBetter(gateway string, others []string) (better string, isFar bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), maxCheck)
+	defer cancel()
+	if first, ok := probeWay(ctx, gateway); !ok || first.ToLeader < farLeader {
+		return "", false
+	}
+	own, ok := probeWay(ctx, gateway)
+	if !ok {
+		return "", false
+	}
+	others = others[:min(len(others), maxAlternatives)]
+	found := make(chan string, len(others))
+	for _, other := range others {
+		go func() {
+			probeWay(ctx, other)
+			if way, ok := probeWay(ctx, other); !ok || !own.LimpsBeside(way) {
+				other = ""
+			}
+			found <- other
+		}()
+	}
+	for range others {
+		if better = <-found; better != "" {
+			break
+		}
+	}
+	return better, true
+}
+
+// othersAfter returns the servers but one, beginning with the next after it.
+func othersAfter(server string, servers []string) []string {
+	at := slices.Index(servers, server)
+	return slices.Concat(servers[at+1:], servers[:max(at, 0)])
+}
+
+// Limps says when to check whether a client's gateway limps. The zero value is ready, and safe for concurrent use.
+type Limps struct {
+	mu         sync.Mutex
+	slowCalls  int
+	isChecking bool
+	pause      time.Duration
+	dueAt      time.Time
+}
+
+// Note is given the time that a call for a promise took at a gateway. If a check is due, it runs in the background, and
+// ends by calling checked with a better gateway, or with "".
+func (l *Limps) Note(took time.Duration, gateway string, gateways []string, checked func(better string)) {
+	if took < slowCall || len(gateways) < 2 {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.slowCalls++; l.slowCalls < slowCallsToCheck || l.isChecking || time.Now().Before(l.dueAt) {
+		return
+	}
+	l.slowCalls, l.isChecking = 0, true
+	go func() {
+		better, isFar := findBetter(gateway, othersAfter(gateway, gateways))
+		checked(better)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if !isFar || better != "" {
+			l.pause = 0
+		}
+		l.pause = min(max(2*l.pause, checkPause), maxCheckPause)
+		l.isChecking, l.dueAt = false, time.Now().Add(l.pause)
+	}()
+}
+
+// LeaveIfLimping is Limps.Note for a pool of gateways, which then prefers the better one.
+func (p *Pool) LeaveIfLimping(took time.Duration, gateway string) {
+	urls, preferred := p.urls(), p.preferred.Load()
+	if urls[int(preferred)%len(urls)] != gateway {
+		return
+	}
+	p.limps.Note(took, gateway, urls, func(better string) {
+		if i := slices.Index(urls, better); i >= 0 {
+			p.preferred.CompareAndSwap(preferred, int32(i))
+		}
+	})
+}

@@ -1,0 +1,76 @@
+// A gateway limps if it answers, but a request would be clearly quicker by way of another. Its answer to a probe says how
+// far away the leader is, and the probe itself shows how far away the gateway is. The Go client has the same rules.
+import { alternativesTo, maxCheckMs } from './failover.js'
+import type { Link } from './link.js'
+
+/** A client checks its gateway after `slowCallsToCheck` calls that each took this long or longer. */
+const slowCallMs = 8
+const slowCallsToCheck = 3
+/** The least time between two checks. It doubles while the leader is far away and no gateway is better. */
+const checkPauseMs = 1_000
+const maxCheckPauseMs = 16_000
+/** The least round trip to the leader with which a gateway can limp. */
+const farLeaderMs = 5
+
+/** The two round trips of a request through one gateway. */
+export type Way = { toGatewayMs: number; toLeaderMs: number }
+
+/**
+ * Reports whether a client should leave its own way for the other. That must be clearly quicker, and its gateway in far
+ * better shape, so that clients do not crowd from one overloaded gateway to the next.
+ */
+export function limpsBeside(own: Way, other: Way): boolean {
+  const isQuicker = other.toGatewayMs + other.toLeaderMs < ((own.toGatewayMs + own.toLeaderMs) * 3) / 4 - 3
+  return isQuicker && own.toLeaderMs >= farLeaderMs && own.toLeaderMs >= 3 * other.toLeaderMs
+}
+
+/** Measures the way through a gateway, if that answers and has a leader. It never fails. */
+async function probeWay(link: Link, signal: AbortSignal): Promise<Way | undefined> {
+  try {
+    const began = performance.now()
+    const response = await link.fetch(undefined, { signal })
+    const toGatewayMs = performance.now() - began
+    await response.text()
+    const toLeaderMs = response.headers.get('Server-Timing')?.match(/\bleader;dur=(\d{1,7}(?:\.\d+)?)/)?.[1]
+    return toLeaderMs ? { toGatewayMs, toLeaderMs: Number(toLeaderMs) } : undefined
+  } catch {
+    return undefined
+  }
+}
+
+/**
+ * Finds the first of `others` beside which a gateway limps. They are probed only if the leader is far from that gateway,
+ * and each twice, since the first probe may have to connect.
+ */
+export async function findBetter(link: Link, others: readonly Link[]): Promise<{ better?: Link | undefined; isFar: boolean }> {
+  const signal = AbortSignal.timeout(maxCheckMs)
+  const first = await probeWay(link, signal)
+  const own = first && first.toLeaderMs >= farLeaderMs && (await probeWay(link, signal))
+  if (!own) return { isFar: false }
+  const ifBetter = async (other: Link) => {
+    await probeWay(other, signal)
+    const way = await probeWay(other, signal)
+    if (!way || !limpsBeside(own, way)) throw new Error('it is no better')
+    return other
+  }
+  return { better: await Promise.any(others.map(ifBetter)).catch(() => undefined), isFar: true }
+}
+
+/** Says when to check whether a client's gateway limps. */
+export class Limps {
+  private slowCalls = 0
+  private pauseMs = 0
+  private dueMs = -Infinity
+
+  /** Is given the time that a call for a promise took at a gateway. Returns a better gateway, if a check is due and finds one. */
+  async note(tookMs: number, link: Link, links: readonly Link[]): Promise<Link | undefined> {
+    if (tookMs < slowCallMs || links.length < 2) return undefined
+    if (++this.slowCalls < slowCallsToCheck || performance.now() < this.dueMs) return undefined
+    this.slowCalls = 0
+    this.dueMs = Infinity
+    const { better, isFar } = await findBetter(link, alternativesTo(link, links))
+    this.pauseMs = isFar && !better ? Math.min(Math.max(2 * this.pauseMs, checkPauseMs), maxCheckPauseMs) : checkPauseMs
+    this.dueMs = performance.now() + this.pauseMs
+    return better
+  }
+}
