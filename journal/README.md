@@ -40,6 +40,7 @@ A few terms recur:
   wait for their acknowledgements.
 - [permits.md](permits.md): A leader decides only with a majority's permit, and signs only once the chains have the
   legs. Some failures at the worst instant still break promises, and no design avoids that.
+- [quickest-leads.md](quickest-leads.md): The lead goes to where a receipt would be quickest, and clients leave a gateway that limps.
 - [one-judge.md](one-judge.md): One rule, on what each replica could deliver, says when a leader makes way.
 - [failover-at-full-load.md](failover-at-full-load.md): A new leader gets the backlog at a pace, and a restart reads old
   copies only after the elections.

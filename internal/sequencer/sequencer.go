@@ -164,6 +164,7 @@ func (s *Sequencer) shareWork() {
 	if s.leadership != nil {
 		roundTrip = s.Replica.Timing().RoundTrip
 	}
+	s.load.NoteDistance(s.Replica.Timing().RoundTrip, s.leadership != nil)
 	s.load.WatchLinks(s.now, roundTrip)
 	passed := s.load.Tick(s.now)
 	if s.leadership != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -190,5 +191,18 @@ func TestASuccessorKnowsTheKeysOfAddedSequencers(t *testing.T) {
 	slices.SortFunc(wanted, common.Address.Cmp)
 	if drawn := must(n.DrawnSigners(disk.OS)); !slices.Equal(drawn, wanted) {
 		t.Errorf("the signers are %v, and not %v", drawn, wanted)
+	}
+}
+
+func TestTheLeadZoneMustBeAZone(t *testing.T) {
+	zones := map[string]string{"a": "east", "b": "west"}
+	for _, c := range []struct {
+		zones      map[string]string
+		lead, want string
+	}{{nil, "", "<nil>"}, {zones, "west", "<nil>"}, {zones, "north", "use one of [east west]"}, {nil, "west", "has no zones"}} {
+		topology := Topology{Zones: c.zones, Tuning: Tuning{LeadZone: c.lead}}
+		if got := fmt.Sprint(topology.validateLeadZone()); !strings.Contains(got, c.want) {
+			t.Errorf("%q among %v gave %s, want %s", c.lead, c.zones, got, c.want)
+		}
 	}
 }

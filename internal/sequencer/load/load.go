@@ -20,7 +20,7 @@ const (
 	keptLevelShare = 0.75
 	// levelDropDelay is for how long the load must be lower than that.
 	levelDropDelay = 2 * time.Second
-	// The links to the followers count as full once their round trip has been over fullLinkRoundTrip for fullLinkTime
+	// The links to the followers count as full once their queue has been over fullLinkRoundTrip for fullLinkTime
 	// longer than under it, while the log grows by leastFullLinkRate bytes a second. With less, they are only slow.
 	fullLinkRoundTrip = 10 * time.Millisecond
 	fullLinkTime      = 200 * time.Millisecond
@@ -68,6 +68,7 @@ type Meter struct {
 	level       Level
 	neededAt    time.Time // when the load last called for that level
 
+	distance      time.Duration // the part of the round trip that is no queue
 	fullFor       time.Duration // counts toward fullLinkTime
 	linkRate      float64       // the log's growth when they were last full
 	linkRateUntil time.Time
@@ -105,13 +106,21 @@ func (l *Meter) Tick(now time.Time) time.Duration {
 	return min(passed, longestTick)
 }
 
+// NoteDistance is given the round trip to a majority before each tick. While this replica follows, or the log hardly
+// grows, no queue of its own is in that.
+func (l *Meter) NoteDistance(roundTrip time.Duration, leads bool) {
+	if !leads || l.bytesPerSecond() < leastFullLinkRate || roundTrip < l.distance {
+		l.distance = roundTrip
+	}
+}
+
 // WatchLinks is given the round trip to this leader's followers before each tick. Full links would keep the log from
 // ever growing by the configured threshold, however great the demand.
 func (l *Meter) WatchLinks(now time.Time, roundTrip time.Duration) {
 	const clearlyFaster = 1.1
 	rate := l.bytesPerSecond()
 	passed := min(now.Sub(l.tickedAt), longestTick)
-	if l.level > SharesNothing || roundTrip < fullLinkRoundTrip || rate < leastFullLinkRate || !l.hasLinks() {
+	if l.level > SharesNothing || roundTrip-l.distance < fullLinkRoundTrip || rate < leastFullLinkRate || !l.hasLinks() {
 		passed = -passed
 	}
 	if l.fullFor = max(l.fullFor+passed, 0); l.fullFor > fullLinkTime {

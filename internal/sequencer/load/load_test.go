@@ -62,3 +62,25 @@ func TestTheWindowAndTheSharingFollowTheLoad(t *testing.T) {
 		t.Error("a surge has not doubled the window")
 	}
 }
+
+func TestDistanceIsNotTakenForFullLinks(t *testing.T) {
+	const distance = 30 * time.Millisecond
+	for queue, want := range map[time.Duration]Level{0: SharesNothing, 2 * fullLinkRoundTrip: SharesWork} {
+		network := new(config.Network)
+		network.Tuning = config.DefaultTuning()
+		network.Nodes = []config.Node{{Role: config.Sequencer, HTTP: "a:1"}, {Role: config.Sequencer, HTTP: "b:1"}}
+		l, roundTrip := NewMeter(network), distance
+		for tick := range 400 {
+			now := time.Unix(0, 0).Add(time.Duration(tick) * 5 * time.Millisecond)
+			if l.recentBytes += 700 * 40_000 / 200; tick == 200 {
+				roundTrip += queue
+			}
+			l.NoteDistance(roundTrip, true)
+			l.WatchLinks(now, roundTrip)
+			l.Tick(now)
+		}
+		if l.level != want {
+			t.Errorf("with a queue of %v on top of the distance, the level is %d, want %d", queue, l.level, want)
+		}
+	}
+}

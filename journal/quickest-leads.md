@@ -1,0 +1,1 @@
+# The quickest healthy sequencer leads
