@@ -4,16 +4,20 @@
 # Without cgo, recovering a sender is five times slower, and there is no race detector.
 export CGO_ENABLED = 1
 
-.PHONY: browser build check check-tests demo evm geth soak test lint lint-go lint-js nginx portable promtool tinyproxy vulncheck
+.PHONY: browser build check check-tests demo engine evm geth soak test lint lint-engine lint-go lint-js nginx portable promtool tinyproxy vulncheck
 
 build:
 	go build -o bin/keelhaul ./cmd/keelhaul
 
-# EVM chains need go-ethereum's geth, unmodified. It is under the GPL, and so has a module of its own.
-evm: build geth
+# EVM chains need keelhaul-engine. It is under the GPL, and so has a module of its own.
+evm: build engine
 
-geth:
-	built=$$(go -C geth tool -n geth) && install -D "$$built" bin/geth
+engine:
+	built=$$(go -C engine tool -n keelhaul-engine) && install -D "$$built" bin/keelhaul-engine
+
+# Stock geth is the engine's judge in the tests.
+geth: engine
+	built=$$(go -C engine tool -n geth) && install -D "$$built" bin/geth
 
 demo: build
 	bin/keelhaul demo
@@ -49,7 +53,7 @@ soak: build
 # side, unless the machine has fewer than eight cores. `make test LANES=units` runs only one. See journal/ci.md.
 STAGE_1 = build cores shared-work lint
 STAGE_2 = whole
-STAGE_3 = networks overload units gateway
+STAGE_3 = networks overload units gateway engine
 LANES = $(STAGE_1) $(STAGE_2) $(STAGE_3)
 RESULTS = run/test
 # The directory is a goal so that a stage without lanes does nothing.
@@ -71,10 +75,12 @@ run-lane-%:
 
 # The timeout only ends a package that hangs. It is half an hour on 32 cores, and grows as the machine shrinks.
 TIMEOUT = $(shell echo $$(( 30 * ($(CORES) < 32 ? 32 : $(CORES)) / $(CORES) )))m
-GO_TEST = go tool gotestsum --format standard-quiet --jsonfile $(RESULTS)/$(LANE).json -- -count=1 -timeout $(TIMEOUT)
+GOTESTSUM = go tool gotestsum --format standard-quiet --jsonfile $(RESULTS)/$(LANE).json
+GO_TEST = $(GOTESTSUM) -- -count=1 -timeout $(TIMEOUT)
 
 # This lane fills Go's build cache for the later stages.
 lane-build: geth
+	go -C engine list -export -test -race ./... >/dev/null
 	go list -export -test -race ./... >/dev/null
 	go list -export -test ./e2e ./internal/gateway ./cmd/keelhaul >/dev/null
 
@@ -106,6 +112,9 @@ lane-units:
 	$(FEW_CORES) $(GO_TEST) -race -p $$(( ($(CORES) + 6) / 7 )) $(wildcard $(SLOWEST_UNITS:%=./internal/%)) \
 		$$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)|/$(MODEL)')
 
+lane-engine:
+	$(FEW_CORES) $(GOTESTSUM) --raw-command -- go -C engine test -json -count=1 -timeout $(TIMEOUT) -race ./...
+
 # The gateway's model of overload is built only without the race detector.
 lane-gateway:
 	$(FEW_CORES) $(GO_TEST) ./internal/gateway
@@ -126,7 +135,13 @@ promtool nginx tinyproxy:
 		dpkg-deb --fsys-tarfile $(PACKAGE)_*.deb | tar -x --strip-components=3 --wildcards './usr/*bin/$@' && \
 		rm $(PACKAGE)_*.deb; } || echo "The tests that need $@ will be skipped; install $(PACKAGE) for them."
 
-lint: portable lint-js lint-go
+lint: portable lint-js lint-go lint-engine
+
+lint-engine:
+	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l engine); \
+	if [ -n "$$unformatted" ]; then echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; fi
+	go -C engine vet ./...
+	staticcheck=$$(go tool -n staticcheck) && cd engine && "$$staticcheck" ./...
 
 LINTED = ./...
 lint-go:

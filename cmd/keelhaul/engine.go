@@ -24,11 +24,11 @@ import (
 type engineCmd struct {
 	configFlags
 	Name   string         `required:"" help:"The name of the chain's node in network.toml."`
-	Data   string         `required:"" type:"path" placeholder:"DIR" help:"The directory in which geth keeps its state, and jwt.hex. It is created if it is missing."`
+	Data   string         `required:"" type:"path" placeholder:"DIR" help:"The directory in which the engine keeps its state, and jwt.hex. It is created if it is missing."`
 	Listen netip.AddrPort `default:"127.0.0.1:8551" placeholder:"IP:PORT" help:"The loopback address of the Engine API (default: ${default})."`
 }
 
-// Run replaces this process with geth, so that signals reach geth itself.
+// Run replaces this process with keelhaul-engine, so that signals reach that program itself.
 func (c *engineCmd) Run(ctx context.Context) error {
 	network, err := config.Load(c.configDir())
 	if err != nil {
@@ -48,14 +48,11 @@ func (c *engineCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	command, err := geth.Command(ctx, program, c.Data, c.Listen, g, chain)
+	command, err := geth.Command(program, c.Data, c.Listen, g, chain)
 	if err != nil {
 		return err
 	}
-	if err := os.Chdir(command.Dir); err != nil {
-		return err
-	}
-	return replaceProcess(command.Path, command.Args, command.Env)
+	return replaceProcess(command.Path, command.Args, os.Environ())
 }
 
 func findGeth() (string, error) {

@@ -45,8 +45,8 @@ type nodeCmd struct {
 	configFlags
 	Name   string `required:"" help:"The node's name in network.toml."`
 	Data   string `required:"" type:"path" placeholder:"DIR" help:"The directory in which the node keeps its state. It is created if it is missing."`
-	Engine string `and:"engine" placeholder:"URL" help:"For an EVM chain, the Engine API of its geth, which keelhaul engine runs on the same host."`
-	JWT    string `and:"engine" type:"path" placeholder:"FILE" help:"For an EVM chain, the file jwt.hex in the directory of its geth."`
+	Engine string `and:"engine" placeholder:"URL" help:"For an EVM chain, the Engine API of its engine, which keelhaul engine runs on the same host."`
+	JWT    string `and:"engine" type:"path" placeholder:"FILE" help:"For an EVM chain, the file jwt.hex in the directory of its engine."`
 	anchorsFlag
 	archiveFlag
 	Waive []string `placeholder:"NODE" help:"For a settlement member: hold the first election after this start without these nodes. If a member's disk was rolled back, this can fork the record."`

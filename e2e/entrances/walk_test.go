@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -29,7 +30,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 
 // Guarantees: G44.
 func TestEveryEntranceIsChargedBoundedAndCanceled(t *testing.T) {
-	if err := os.Symlink(gethtest.Program(t), filepath.Join(filepath.Dir(harness.Binary), "geth")); err != nil {
+	if err := os.Symlink(gethtest.Program(t, geth.ProgramName), filepath.Join(filepath.Dir(harness.Binary), geth.ProgramName)); err != nil {
 		t.Fatal(err)
 	}
 	harness.TakeCores(t, harness.BusyNetwork)

@@ -166,7 +166,7 @@ func aSecondGethReachesTheSameHead(t *testing.T, network *harness.Network) {
 		return err
 	})
 	defer response.Body.Close()
-	second := gethtest.Start(t, t.TempDir(), g, g.ChainByName("quay"))
+	second := gethtest.StartStock(t, t.TempDir(), g, g.ChainByName("quay"))
 	for blocks := json.NewDecoder(response.Body); blocks.More(); {
 		var public machine.PublicBlock
 		must(t, blocks.Decode(&public))

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	"github.com/keelhaul/keelhaul/internal/testing/gethtest"
 )
 
@@ -52,11 +53,15 @@ func BuildCommit(t *testing.T, commit string) string {
 	return filepath.Join(dir, "bin", "keelhaul")
 }
 
-// LinkGeth puts geth beside a keelhaul command until the test ends.
+// LinkGeth puts the engine beside a keelhaul command until the test ends. A command of an earlier release gets stock geth.
 func LinkGeth(t *testing.T, binary string) {
 	t.Helper()
-	link := filepath.Join(filepath.Dir(binary), "geth")
-	Must(t, os.Symlink(gethtest.Program(t), link))
+	name := geth.ProgramName
+	if binary != Binary {
+		name = gethtest.Stock
+	}
+	link := filepath.Join(filepath.Dir(binary), name)
+	Must(t, os.Symlink(gethtest.Program(t, name), link))
 	t.Cleanup(func() { os.Remove(link) })
 }
 

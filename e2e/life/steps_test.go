@@ -103,6 +103,11 @@ func (l *life) upgrade() {
 	for _, role := range []config.Role{config.Gateway, config.Sequencer, config.Settlement, config.Oracle, config.ChainRole} {
 		for _, node := range l.Config().Nodes {
 			if node.Role == role {
+				if engine := devnet.EngineName(node.Name); slices.Contains(l.Running(), engine) { // It serves the old node too.
+					l.Stop(engine)
+					l.Start()
+					l.trade()
+				}
 				l.Stop(node.Name)
 				l.Start()
 				l.trade()

@@ -1,7 +1,7 @@
 // Package chain runs a node of one rollup. docs/concepts.md defines the terms. Its parts are packages:
 //
 //   - machine is the state machine, which orders legs, seals blocks and posts them to settlement.
-//   - engine says how a block is executed. The simulated engine has only nonces and balances, and geth is go-ethereum.
+//   - engine says how a block is executed. The simulated engine has only nonces and balances, and geth drives an EVM.
 //   - store is the disk, and history finds the blocks and transactions on it.
 //   - rpc answers Ethereum's JSON-RPC, and serves the public blocks.
 //   - salvage puts a chain together from stopped disks. No running node imports it.

@@ -8,7 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
-// checkEngine returns an error unless a node has been given a geth exactly if its chain needs one.
+// checkEngine returns an error unless a node has been given an engine exactly if its chain needs one.
 func checkEngine(n *node.Node, chain int, hasGeth bool) error {
 	switch isEVM := chain >= 0 && n.Net.Current().Chains[chain].IsEVM(); {
 	case isEVM && !hasGeth:
@@ -19,14 +19,25 @@ func checkEngine(n *node.Node, chain int, hasGeth bool) error {
 	return nil
 }
 
-// attachEngine makes a geth the chain's engine, unless client is nil. It returns the engine's work beside the event loop.
+// attachEngine gives the chain the engine that a client reaches, unless client is nil. It returns the engine's work beside the
+// event loop.
 func (p *process) attachEngine(client *geth.Client) func(context.Context) {
 	if client == nil {
 		return func(context.Context) {}
 	}
 	chain := p.published.Load()
-	e := geth.NewEngine(*client, chain.Genesis, chain.Index, p.disk.Blocks, p.node.Logger)
-	e.MaxHistoryBytes = p.network.Tuning.EVMHistoryMiB << 20
-	p.UseEngine(e)
-	return e.Run
+	p.engine = geth.NewEngine(*client, chain.Genesis, chain.Index, p.disk.Blocks, p.node.Logger)
+	p.engine.MaxHistoryBytes = p.network.Tuning.EVMHistoryMiB << 20
+	p.UseEngine(p.engine)
+	return p.engine.Run
+}
+
+// feedEngine passes an EVM chain's new legs on to its engine.
+func (p *process) feedEngine() {
+	if p.engine == nil {
+		return
+	}
+	if outlook := p.Outlook(); outlook != nil {
+		p.engine.Follow(outlook)
+	}
 }

@@ -77,6 +77,7 @@ type process struct {
 	net       protocol.Sender
 	rules     *genesis.Chain
 	network   *config.Network
+	engine    *geth.Engine // nil on a simulated chain
 	published atomic.Pointer[machine.Progress]
 	inboxes   sync.Map              // the *inbox of each peer, by name
 	streaming atomic.Pointer[inbox] // the one that last got legs of the leader's stream
@@ -105,6 +106,7 @@ func (p *process) Flush(now time.Time) {
 
 // publish makes the chain's progress visible to other goroutines. It allocates only if the progress has changed.
 func (p *process) publish() {
+	p.feedEngine() // First, so that a read which has seen the progress finds the engine told of it.
 	current := p.Progress()
 	if last := p.published.Load(); last == nil || *last != current {
 		p.published.Store(new(current))

@@ -2,6 +2,8 @@
 package engine
 
 import (
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -25,6 +27,16 @@ type Order struct {
 	Header protocol.Header
 	// Legs is nil on a simulated chain.
 	Legs []blockstore.Leg
+}
+
+// An Outlook tells an EVM chain's engine of the blocks that are not sealed, so that it can run their legs as they arrive.
+// It never changes.
+type Outlook struct {
+	// Parent is the hash of the last sealed block. Blocks follow it without a gap, up to that of Cursor.
+	Parent common.Hash
+	Cursor protocol.Cursor
+	// Blocks has the legs so far, and a forecast of those fields of each header that a leg can see.
+	Blocks []Order
 }
 
 // An Execution is what an EVM adds to a block.

@@ -2,7 +2,6 @@ package geth
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -29,7 +28,6 @@ type object = map[string]any
 // none is JSON's empty list.
 var none = [0]int{}
 
-// hexList never returns nil. For null, geth would build a block from its own pool.
 func hexList(txs [][]byte) []hexutil.Bytes {
 	list := make([]hexutil.Bytes, len(txs))
 	for i, tx := range txs {
@@ -42,32 +40,6 @@ func hexList(txs [][]byte) []hexutil.Bytes {
 func (c Client) BlockAt(ctx context.Context, numberOrTag any) (id BlockID, err error) {
 	err = c.Call(ctx, &id, "eth_getHeaderByNumber", numberOrTag)
 	return id, err
-}
-
-// Build executes exactly b's transactions on top of geth's head, and completes b's header. geth keeps nothing of it.
-func (c Client) Build(ctx context.Context, b Block) error {
-	h := b.Header
-	attributes := object{
-		"timestamp": hexutil.Uint64(h.Time), "prevRandao": h.MixDigest, "suggestedFeeRecipient": h.Coinbase,
-		"withdrawals": b.Withdrawals, "parentBeaconBlockRoot": h.ParentBeaconRoot,
-	}
-	var built struct {
-		ExecutionPayload struct {
-			BlockHash, StateRoot, ReceiptsRoot common.Hash
-			LogsBloom                          types.Bloom
-			GasUsed                            hexutil.Uint64
-		}
-	}
-	err := c.callLocally(ctx, &built, "testing_buildBlockV1", h.ParentHash, attributes, hexList(b.Txs), hexutil.Bytes(h.Extra))
-	if err != nil {
-		return err
-	}
-	p := &built.ExecutionPayload
-	h.Root, h.ReceiptHash, h.Bloom, h.GasUsed = p.StateRoot, p.ReceiptsRoot, p.LogsBloom, uint64(p.GasUsed)
-	if h.Hash() != p.BlockHash {
-		return errors.New("geth has built a block with other settings; start it with `keelhaul engine`")
-	}
-	return nil
 }
 
 // Import has geth check and store a block whose parent it holds, and makes the block its head.
@@ -101,11 +73,17 @@ func (c Client) SetHead(ctx context.Context, hash common.Hash) error {
 	return result.PayloadStatus.check()
 }
 
+// Receipts returns a block's receipts as its root covers them, which is a small part of their size in JSON.
+func (c Client) Receipts(ctx context.Context, block common.Hash) (receipts []hexutil.Bytes, err error) {
+	err = c.callLocally(ctx, &receipts, "debug_getRawReceipts", block)
+	return receipts, err
+}
+
 type payloadStatus struct{ Status, ValidationError string }
 
 func (s *payloadStatus) check() error {
 	if s.Status != "VALID" {
-		return fmt.Errorf("geth answers %s %s", s.Status, s.ValidationError)
+		return fmt.Errorf("the engine answers %s %s", s.Status, s.ValidationError)
 	}
 	return nil
 }

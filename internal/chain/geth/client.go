@@ -1,10 +1,9 @@
-// Package geth starts and drives an unmodified go-ethereum, which runs as a process of its own.
+// Package geth starts and drives keelhaul-engine, which runs a chain's EVM on go-ethereum's library in a process of its own.
 //
-// Blocks are imported, and reads are made, on the Engine API's port, which needs a JWT. The methods that build and trace
-// a block have no authentication, so geth serves them only on its IPC socket.
-//
-// client.go makes the calls, and blocks.go and trace.go have the methods. command.go prepares geth's directory and its
-// command line.
+// Legs and seals go to it over a Unix socket, as package engineapi defines them: feed.go sends the legs, and engine.go the
+// seals. In all else it behaves as geth does. So reads are made, and missed blocks are imported, on the Engine API's port,
+// which needs a JWT: client.go makes those calls, and blocks.go has the methods. command.go prepares the engine's directory
+// and its command line.
 package geth
 
 import (
@@ -24,6 +23,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 )
 
@@ -34,7 +35,7 @@ const maxAnswerBytes = 256 << 20
 type Client struct {
 	// URL is that of the Engine API.
 	URL string
-	// JWTFile holds the Engine API's secret. The IPC socket lies in the same directory.
+	// JWTFile holds the Engine API's secret. The sockets lie in the same directory.
 	JWTFile string
 }
 
@@ -122,17 +123,26 @@ func (c Client) token() (string, error) {
 	return claims + "." + encode(mac.Sum(nil)), nil
 }
 
-// callLocally calls a method on the IPC socket.
-func (c Client) callLocally(ctx context.Context, result any, method string, params ...any) error {
+// dial connects to a socket in the engine's directory.
+func (c Client) dial(ctx context.Context, socket string) (net.Conn, error) {
 	dir, err := os.Open(filepath.Dir(c.JWTFile))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer dir.Close()
 	// The path of a socket has at most 107 bytes, and that of the directory may have more.
-	conn, err := new(net.Dialer).DialContext(ctx, "unix", fmt.Sprintf("/proc/self/fd/%d/%s", dir.Fd(), socketFile))
+	conn, err := new(net.Dialer).DialContext(ctx, "unix", fmt.Sprintf("/proc/self/fd/%d/%s", dir.Fd(), socket))
 	if err != nil {
-		return fmt.Errorf("reach %s in %s: %w", socketFile, dir.Name(), err)
+		return nil, fmt.Errorf("reach %s in %s: %w", socket, dir.Name(), err)
+	}
+	return conn, nil
+}
+
+// callLocally calls a method that the Engine API's port does not serve.
+func (c Client) callLocally(ctx context.Context, result any, method string, params ...any) error {
+	conn, err := c.dial(ctx, engineapi.RPCSocket)
+	if err != nil {
+		return err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
@@ -148,6 +158,12 @@ func (c Client) callLocally(ctx context.Context, result any, method string, para
 
 // ErrBehind is the error of a Read whose answer might be out of date.
 var ErrBehind = errors.New("geth lacks a block")
+
+// ReadPending calls a method on the state at "pending", whichever block its parameters name. See Engine.AwaitPending.
+func (c Client) ReadPending(ctx context.Context, method string, params ...any) (result json.RawMessage, err error) {
+	err = c.Call(ctx, &result, "eth_atPending", method, params)
+	return result, err
+}
 
 // Read calls a method, provided that geth's chain includes a block. One batch makes the check and the call, so both reach
 // the same process.

@@ -2,14 +2,12 @@ package geth_test
 
 import (
 	"io/fs"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/testing/gethtest"
 )
@@ -30,11 +28,11 @@ func TestGethStartsInADirectoryWithALongPath(t *testing.T) {
 	}
 }
 
-func TestADirectoryThatGethWouldMisreadIsRefused(t *testing.T) {
-	dir, listen := filepath.Join(t.TempDir(), "a$b"), netip.MustParseAddrPort("127.0.0.1:1")
-	_, err := geth.Command(t.Context(), "true", dir, listen, genesis.Default(time.Now()), 0)
-	if err == nil || !strings.Contains(err.Error(), "variable") {
-		t.Errorf("the error is %v", err)
+func TestGethStartsInADirectoryWithADollarInItsPath(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "a$b")
+	startIn(t, dir)
+	if _, err := os.Stat(filepath.Join(dir, "geth", "chaindata")); err != nil {
+		t.Error(err)
 	}
 }
 

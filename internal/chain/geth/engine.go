@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math/big"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,13 +15,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/holiman/uint256"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/keelhaul/keelhaul/internal/chain/engine"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
-	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
@@ -30,18 +28,18 @@ import (
 )
 
 const (
-	// pollInterval is the pause after geth has failed, and between two looks at its head.
+	// pollInterval is the pause after the engine has failed, and between two looks at its head.
 	pollInterval = 100 * time.Millisecond
-	// silenceLimit is how long geth may take to name its head, which it can do even while it executes a block.
+	// silenceLimit is how long the engine may take to name its head, which it can do even while it executes a block.
 	silenceLimit = 2 * time.Second
-	// maxLag is by how many blocks geth may trail the order, as it does when the chain's other node is quicker.
+	// maxLag is by how many blocks the engine may trail the order, as it does when the chain's other node is quicker.
 	maxLag = 3
 	// timePerGas is how long the slowest contracts take on the slowest host that is fit for an EVM chain.
 	timePerGas = time.Second / 13e6
 )
 
-// A Engine is the Engine of an EVM chain. The chain's log is the truth, and geth only a cache of what follows from
-// it: before each block, the engine brings geth to that block's parent, from wherever it is.
+// An Engine drives the engine of an EVM chain. The chain's log is the truth, and the engine only a cache of what follows
+// from it. So before each seal the engine is brought to that block's parent, from wherever it is.
 type Engine struct {
 	Client  Client
 	genesis *genesis.Genesis
@@ -51,12 +49,15 @@ type Engine struct {
 	// MaxHistoryBytes is Tuning.EVMHistoryMiB.
 	MaxHistoryBytes int64
 
+	feeder feeder
+	seals  link // is apart from the feeder's, so that no leg waits behind a whole block
+
 	wanted   atomic.Pointer[engine.Order]
 	wake     chan struct{} // tells run that wanted has changed
 	finished atomic.Pointer[finishedOrder]
 	failure  atomic.Pointer[error]     // why the last attempt has failed, or nil
-	unfit    atomic.Pointer[error]     // the result of the last look at geth's head
-	dueAt    atomic.Pointer[time.Time] // when a geth that works has ended the attempt that is under way, or nil
+	unfit    atomic.Pointer[error]     // the result of the last look at the engine's head
+	dueAt    atomic.Pointer[time.Time] // when an engine that works has ended the attempt that is under way, or nil
 }
 
 type finishedOrder struct {
@@ -66,7 +67,9 @@ type finishedOrder struct {
 
 // NewEngine returns an Engine for the chain with these blocks. It executes no order until Run is called.
 func NewEngine(client Client, g *genesis.Genesis, chain int, blocks *blockstore.Store, logger *slog.Logger) *Engine {
-	return &Engine{Client: client, genesis: g, chain: chain, blocks: blocks, logger: logger, wake: make(chan struct{}, 1)}
+	e := &Engine{Client: client, genesis: g, chain: chain, blocks: blocks, logger: logger, wake: make(chan struct{}, 1)}
+	e.feeder.wake, e.feeder.changed = make(chan struct{}, 1), make(chan struct{})
+	return e
 }
 
 // Err implements Engine.
@@ -89,7 +92,7 @@ func (e *Engine) Execute(order *engine.Order) (*engine.Execution, bool) {
 	return nil, false
 }
 
-// checkHead returns an error if geth is down, hangs or has lost blocks. So the chain stops getting promises at once, and
+// checkHead returns an error if the engine is down, hangs or has lost blocks. So the chain stops getting promises at once, and
 // not only when its next block is due.
 func (e *Engine) checkHead(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
@@ -98,18 +101,18 @@ func (e *Engine) checkHead(ctx context.Context) error {
 	head, err := e.Client.BlockAt(ctx, "latest")
 	switch {
 	case err != nil:
-		return fmt.Errorf("geth does not answer: %w", err)
+		return fmt.Errorf("its engine does not answer: %w", err)
 	case order != nil && promise.BlockNumber(head.Number)+maxLag < order.Header.Number:
-		return errors.Join(fmt.Errorf("geth has only reached block %d of %d", head.Number, order.Header.Number), e.lastFailure())
+		return errors.Join(fmt.Errorf("its engine has only reached block %d of %d", head.Number, order.Header.Number), e.lastFailure())
 	}
 	return nil
 }
 
-// checkProgress returns an error if an attempt is overdue. geth still names its head while its import hangs, as on a
+// checkProgress returns an error if an attempt is overdue. The engine still names its head while its import hangs, as on a
 // stalled disk.
 func (e *Engine) checkProgress() error {
 	if due := e.dueAt.Load(); due != nil && time.Now().After(*due) {
-		return errors.New("geth answers, but is taking too long over a block; check its disk, and that its log is read")
+		return errors.New("its engine answers, but is taking too long over a block; check its disk, and that its log is read")
 	}
 	return nil
 }
@@ -124,11 +127,14 @@ func (e *Engine) CheckRoom() error {
 
 func (e *Engine) lastFailure() error { return *cmp.Or(e.failure.Load(), new(error)) }
 
-// Run executes the orders, and watches geth, until ctx ends.
+// Run feeds the engine, has it execute the orders, and watches it, until ctx ends.
 func (e *Engine) Run(ctx context.Context) {
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
-	watcher.Go(func() {
+	var others sync.WaitGroup
+	defer e.seals.close()
+	defer e.feeder.link.close()
+	defer others.Wait()
+	others.Go(func() { e.feed(ctx) })
+	others.Go(func() {
 		for ; ctx.Err() == nil; rpcclient.Sleep(ctx, pollInterval) {
 			e.unfit.Store(new(cmp.Or(e.checkHead(ctx), e.checkProgress(), e.CheckRoom())))
 		}
@@ -152,15 +158,15 @@ func (e *Engine) attempt(ctx context.Context, order *engine.Order) (ok bool) {
 	defer e.dueAt.Store(nil)
 	result, err := e.ExecuteNow(ctx, order)
 	if err != nil {
-		err = fmt.Errorf("geth cannot execute block %d: %w", order.Header.Number, err)
+		err = fmt.Errorf("its engine cannot execute block %d: %w", order.Header.Number, err)
 		if last := e.failure.Swap(&err); ctx.Err() == nil && (last == nil || errorKind(*last) != errorKind(err)) {
-			e.logger.Warn("waiting for geth", "error", err)
+			e.logger.Warn("waiting for the engine", "error", err)
 		}
 		return false
 	}
 	e.finished.Store(&finishedOrder{order.Header, result})
 	if e.failure.Swap(nil) != nil {
-		e.logger.Info("geth has caught up", "block", order.Header.Number)
+		e.logger.Info("the engine has caught up", "block", order.Header.Number)
 	}
 	return true
 }
@@ -173,38 +179,24 @@ func errorKind(err error) string {
 	return err.Error()
 }
 
-// ExecuteNow has geth execute an order, and waits for the result.
+// ExecuteNow has the engine seal an order, and waits for the result.
 func (e *Engine) ExecuteNow(ctx context.Context, order *engine.Order) (*engine.Execution, error) {
 	h := &order.Header
 	if err := e.catchUp(ctx, blockstore.ID{Number: h.Number - 1, Hash: h.ParentHash}); err != nil {
 		return nil, err
 	}
-	var fillerNonce hexutil.Uint64
-	if slices.ContainsFunc(order.Legs, func(l blockstore.Leg) bool { return len(l.Raw) == 0 }) {
-		if err := e.Client.Call(ctx, &fillerNonce, "eth_getTransactionCount", genesis.Filler, h.ParentHash); err != nil {
-			return nil, err
-		}
-	}
-	header, txs := evm.NewHeader(), engine.WithFillers(h.ChainID, order.Legs, uint64(fillerNonce))
-	header.Number, header.ParentHash, header.Coinbase = new(big.Int).SetUint64(uint64(h.Number)), h.ParentHash, h.FeeRecipient
-	header.Time = h.Time(e.genesis, e.chain)
-	header.TxHash, header.Extra = evm.TransactionsRoot(txs), h.TxRoot[:]
-	b := Block{Header: header, Txs: txs, Withdrawals: h.Credits(e.genesis).Withdrawals(uint64(h.Number))}
-	if h.Payments != "" {
-		header.Coinbase, header.WithdrawalsHash = payments.FeeVault, new(evm.WithdrawalsRoot(b.Withdrawals))
-	}
-	if err := e.Client.Build(ctx, b); err != nil {
+	var sealed engineapi.Sealed
+	wanted := &engineapi.Order{Block: e.blockOf(h, order.Legs), Parent: h.ParentHash, Extra: h.TxRoot[:]}
+	if err := e.seals.call(ctx, e.Client, engineapi.MethodSeal, wanted, &sealed); err != nil {
 		return nil, err
 	}
-
-	var importing errgroup.Group
-	importing.Go(func() error { return e.Client.Import(ctx, b) })
-	changes, err := e.Client.BalanceChanges(ctx, b)
-	if err := errors.Join(err, importing.Wait()); err != nil {
+	header, err := evm.Decode(genesis.EncodedHeader(sealed.Header))
+	if err != nil {
 		return nil, err
 	}
-	credits, err := creditsOf(changes, order.Legs)
-	outcome := blockstore.Outcome{FillerNonce: uint64(fillerNonce), Credits: credits}
+	credits, err := creditsOf(sealed.Gains, order.Legs)
+	outcome := blockstore.Outcome{FillerNonce: sealed.FillerNonce, Credits: credits}
+	txs := engine.WithFillers(h.ChainID, order.Legs, sealed.FillerNonce)
 	return &engine.Execution{Outcome: outcome, Header: evm.Encode(header), GasUsed: header.GasUsed, Txs: txs}, err
 }
 
@@ -232,7 +224,7 @@ func creditsOf(changes map[common.Address]uint256.Int, legs []blockstore.Leg) (c
 	return credits, nil
 }
 
-// catchUp makes a sealed block geth's head. geth may be behind, ahead, or on a block that the chain has lost.
+// catchUp makes a sealed block the engine's head. The engine may be behind, ahead, or on a block that the chain has lost.
 func (e *Engine) catchUp(ctx context.Context, target blockstore.ID) error {
 	head, err := e.Client.BlockAt(ctx, "latest")
 	if err != nil || head.Hash == target.Hash {
@@ -242,8 +234,7 @@ func (e *Engine) catchUp(ctx context.Context, target blockstore.ID) error {
 	if err != nil {
 		return err
 	}
-	// A geth that has just started does not go back until some head has been confirmed.
-	if err := errors.Join(e.Client.SetHead(ctx, head.Hash), e.Client.SetHead(ctx, shared.Hash)); err != nil {
+	if err := e.Client.SetHead(ctx, shared.Hash); err != nil {
 		return err
 	}
 	for number := promise.BlockNumber(shared.Number) + 1; number <= target.Number; number++ {
@@ -258,7 +249,7 @@ func (e *Engine) catchUp(ctx context.Context, target blockstore.ID) error {
 	return nil
 }
 
-// lastSharedBlock returns the last block, up to that number, that is in both geth's chain and this one.
+// lastSharedBlock returns the last block, up to that number, that is in both the engine's chain and this one.
 func (e *Engine) lastSharedBlock(ctx context.Context, number promise.BlockNumber) (BlockID, error) {
 	for ; number > 0; number-- {
 		own := e.blocks.Current(number)

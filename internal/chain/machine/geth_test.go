@@ -3,12 +3,14 @@ package machine
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"flag"
 	"fmt"
 	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -28,6 +30,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/testing/gethtest"
 	"github.com/keelhaul/keelhaul/promise"
@@ -36,8 +39,9 @@ import (
 var evmSeeds = flag.Uint64("evm-seeds", 1, "how many seeds TestTheBookNeverPromisesWhatGethRejects plays")
 
 // TestTheBookNeverPromisesWhatGethRejects has the real book decide hostile transactions, most of which spend nearly all
-// that it allows. Blocks are missed in part or whole, and execution and finality lag. geth is killed, emptied and led
-// onto lost blocks, and the chain restarts. The only voids may be those after a missed leg of the same sender.
+// that it allows. Blocks are missed in part or whole, and execution and finality lag. The engine is killed, emptied and led
+// onto lost blocks, and the chain restarts. The only voids may be those after a missed leg of the same sender. Stock geth
+// imports every block, and must give the same reads. At last the engine carries on in the directory of stock geth.
 // Guarantees: G55, G56.
 func TestTheBookNeverPromisesWhatGethRejects(t *testing.T) {
 	if testing.Short() {
@@ -46,10 +50,12 @@ func TestTheBookNeverPromisesWhatGethRejects(t *testing.T) {
 	for seed := range *evmSeeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			r := newEVMRig(t, seed)
+			r.judge = newJudge(t, r.genesis)
 			const blocks = 80
 			for number := promise.BlockNumber(1); number <= blocks; number++ {
 				r.orderPayouts()
 				r.deliver(number, r.sell(number, 120))
+				r.feed(number)
 				r.sealThrough(number - min(number, r.upTo(2)))
 				r.finalizeThrough(r.state.durable - min(r.state.durable, r.upTo(2)))
 				r.disturb(number)
@@ -57,6 +63,7 @@ func TestTheBookNeverPromisesWhatGethRejects(t *testing.T) {
 			r.sealThrough(blocks)
 			r.finalizeThrough(blocks)
 			r.wantTrueAccounts()
+			r.stopAdapter()
 			for bound, isFull := range map[int64]bool{r.log.Size(): false, 100_000: true} {
 				r.adapter.MaxHistoryBytes = bound
 				Want(t, "whether the history is full", r.adapter.CheckRoom() != nil, isFull)
@@ -86,11 +93,15 @@ type evmRig struct {
 	status    admission.SettlementStatus
 	decisions map[string]int
 
-	log        *disk.Log
-	checkpoint []byte
-	geth       *gethtest.Geth
-	gethDir    string
-	adapter    *geth.Engine
+	log          *disk.Log
+	blocks       *blockstore.Store
+	checkpoint   []byte
+	geth         *gethtest.Geth
+	gethDir      string
+	adapter      *geth.Engine
+	stopAdapter  func()
+	judge        *judge
+	failedAwaits int // An await ends after a time, which a busy machine may exceed.
 }
 
 func newEVMRig(t testing.TB, seed uint64) *evmRig {
@@ -110,15 +121,49 @@ func newEVMRig(t testing.TB, seed uint64) *evmRig {
 	r.log, err = disk.Open(t.TempDir(), disk.Options{})
 	Want(t, "error", err, nil)
 	t.Cleanup(func() { r.log.Close() })
-	r.geth = gethtest.Start(t, r.gethDir, g, 0)
-	r.adapter = geth.NewEngine(r.geth.Client, g, 0, BlocksOf(t, r.log, g), nil)
-	r.Chain = &Chain{state: NewState(g, 0), store: r, engine: r}
+	r.blocks = BlocksOf(t, r.log, g)
+	r.startEngine()
+	r.Chain = &Chain{state: NewState(g, 0), store: r, engine: r, phase: sealing}
 	r.finality.announced.untilMs = math.MaxInt64
 	r.state.due = &protocol.DuePayments{SinceMs: uint64(g.SealMs(0, 10))}
 	r.book = admission.New(g)
 	r.status = admission.SettlementStatus{Escrow: g.Escrow, Chains: make([]admission.ChainFinality, 1)}
 	r.finalizeThrough(0)
 	return r
+}
+
+func (r *evmRig) startEngine() {
+	r.geth = gethtest.Start(r.t, r.gethDir, r.genesis, 0)
+	adapter := geth.NewEngine(r.geth.Client, r.genesis, 0, r.blocks, nil)
+	ctx, cancel := context.WithCancel(r.t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { adapter.Run(ctx) })
+	r.adapter, r.stopAdapter = adapter, func() { cancel(); running.Wait() }
+	r.t.Cleanup(r.stopAdapter)
+}
+
+// feed mostly tells the engine of the open blocks, and so leaves some seals with an outdated forecast. If the newest block is
+// the only open one, the judge notes the state at "pending".
+func (r *evmRig) feed(newest promise.BlockNumber) {
+	if r.upTo(5) == 0 {
+		return
+	}
+	outlook := r.Outlook()
+	r.adapter.Follow(outlook)
+	hasParent := r.judge.sealedBy == r.geth // After a restart, the engine catches up with the next seal.
+	for hasParent && r.adapter.AwaitPending(r.t.Context(), outlook.Cursor) != nil {
+		if r.failedAwaits++; r.failedAwaits > 30 {
+			r.t.Fatalf("the engine has no pending state for block %d", newest)
+		}
+	}
+	if hasParent && len(outlook.Blocks) == 1 {
+		r.judge.notePending(r.geth, newest, r.addresses())
+	}
+}
+
+// addresses returns some users and contracts.
+func (r *evmRig) addresses() []common.Address {
+	return append(slices.Clone(r.pots[max(0, len(r.pots)-8):]), r.users[0].Address, r.users[5].Address, r.users[8].Address, genesis.Filler)
 }
 
 func (r *evmRig) upTo(most int) promise.BlockNumber {
@@ -144,6 +189,7 @@ func (r *evmRig) Execute(order *engine.Order) (*engine.Execution, bool) {
 	if err != nil {
 		r.t.Fatalf("block %d: %v", order.Header.Number, err)
 	}
+	r.judge.check(r.geth, order, result, r.addresses())
 	return result, true
 }
 
@@ -221,7 +267,7 @@ func (r *evmRig) hostileTx(from Wallet) []byte {
 func (r *evmRig) hostileCall(created common.Address) (to *common.Address, data []byte) {
 	other := oneOf(r, r.users...).Address
 	pay := fmt.Sprintf("5f5f5f5f3473%x5af1", other) // CALL(gas, other, callvalue)
-	switch r.upTo(9) {
+	switch r.upTo(11) {
 	case 0:
 		return nil, common.FromHex(pay)
 	case 1:
@@ -236,6 +282,14 @@ func (r *evmRig) hostileCall(created common.Address) (to *common.Address, data [
 		return nil, common.FromHex(pay + "6a" + "5f5f5f5f4760011c335af1" + "5f52600b6015f3")
 	case 5:
 		return new(oneOf(r, append(r.pots[:len(r.pots):len(r.pots)], other)...)), nil
+	case 7:
+		r.pots = append(r.pots, created)
+		// This stores what may be unknown when it arrives: SSTORE(0, BLOCKHASH(NUMBER - 1) ^ BLOCKHASH(NUMBER - 3)).
+		return nil, common.FromHex("60014303406003430340185f55" + "5f5fa0")
+	case 8:
+		r.pots = append(r.pots, created)
+		// And this SSTORE(0, BALANCE(operator) + the parent's hash from the history contract).
+		return nil, common.FromHex(fmt.Sprintf("600143035f5260205f60205f73%x5afa73%x315f51015f55", params.HistoryStorageAddress, r.genesis.Operator))
 	case 6:
 		if r.upTo(9) == 0 {
 			return new(oneOf(r, genesis.Filler, params.WithdrawalQueueAddress, common.Address{19: 1})), make([]byte, 56)
@@ -287,13 +341,15 @@ func (r *evmRig) finalizeThrough(last promise.BlockNumber) {
 // disturb restarts the chain or geth after some blocks.
 func (r *evmRig) disturb(number promise.BlockNumber) {
 	switch {
-	case number == 61:
-		r.gethDir = r.t.TempDir()
-		fallthrough
-	case number == 31:
+	case number == 31 || number == 61 || number == 71:
+		r.stopAdapter()
 		r.geth.Kill()
-		r.geth = gethtest.Start(r.t, r.gethDir, r.genesis, 0)
-		r.adapter.Client = r.geth.Client
+		if number == 61 {
+			r.gethDir = r.t.TempDir()
+		} else if number == 71 {
+			r.gethDir = r.judge.copyOfDirectory()
+		}
+		r.startEngine()
 	case number%7 == 0:
 		var file bytes.Buffer
 		Want(r.t, "error", r.state.Checkpoint(r.log.Next()).Write(&file), nil)

@@ -18,12 +18,15 @@ import (
 
 // nextPayments returns the Payments of b, which follows the last sealed block.
 func (s *State) nextPayments(b *Block) genesis.EncodedPayments {
-	sealMs := uint64(s.genesis.SealMs(s.chain, b.Header.Number))
-	hasBegun := s.Head().Header.Payments != "" || (s.due != nil && sealMs >= s.due.SinceMs)
-	if !hasBegun {
+	if !s.paysIn(b.Header.Number) {
 		return ""
 	}
 	return s.paymentsWith(b, s.booked(s.payoutsDueIn(b.Header.Number)))
+}
+
+// paysIn reports whether the chain's payments have begun by an unsealed block.
+func (s *State) paysIn(number promise.BlockNumber) bool {
+	return s.Head().Header.Payments != "" || (s.due != nil && uint64(s.genesis.SealMs(s.chain, number)) >= s.due.SinceMs)
 }
 
 // payoutsDueIn returns the payouts that are due in the block after the last sealed one.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -105,7 +106,7 @@ func (r *gethReads) read(ctx context.Context, shown promise.BlockNumber, method 
 
 // head returns the last block that geth has executed.
 func (r *gethReads) head(ctx context.Context) (promise.BlockNumber, error) {
-	ctx, cancel := context.WithTimeout(ctx, geth.ReadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, engineapi.ReadTimeout)
 	defer cancel()
 	var head geth.BlockID
 	var err error
@@ -248,18 +249,18 @@ func (r *gethReads) shows(ctx context.Context, id geth.BlockID) (bool, error) {
 }
 
 // errReadTimeout has the code and the words of geth's own error.
-var errReadTimeout = &jsonrpc.Error{Code: -32000, Message: fmt.Sprintf("execution aborted (timeout = %v)", geth.ReadTimeout)}
+var errReadTimeout = &jsonrpc.Error{Code: -32000, Message: fmt.Sprintf("execution aborted (timeout = %v)", engineapi.ReadTimeout)}
 
 // execute is read for a method that runs the EVM. It waits for its turn among the costly reads. The turn ends after
-// geth.ReadTimeout, which geth itself applies only to eth_call.
+// engineapi.ReadTimeout, which geth itself applies only to eth_call.
 func (r *gethReads) execute(ctx context.Context, shown promise.BlockNumber, method string, params ...any) (result jsonrpc.Encoded, err error) {
 	err = r.costly.Do(ctx, func() error {
-		limited, cancel := context.WithTimeout(ctx, geth.ReadTimeout)
+		limited, cancel := context.WithTimeout(ctx, engineapi.ReadTimeout)
 		defer cancel()
 		// The call is to blame for a timeout only if geth has answered something else meanwhile.
 		var wasWorking atomic.Bool
-		defer time.AfterFunc(geth.ReadTimeout/2, func() {
-			probing, cancel := context.WithTimeout(limited, geth.ReadTimeout/4)
+		defer time.AfterFunc(engineapi.ReadTimeout/2, func() {
+			probing, cancel := context.WithTimeout(limited, engineapi.ReadTimeout/4)
 			defer cancel()
 			_, err := r.client.BlockAt(probing, "latest")
 			wasWorking.Store(err == nil)

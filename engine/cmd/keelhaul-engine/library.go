@@ -1,0 +1,102 @@
+package main
+
+import (
+	"errors"
+	"net/netip"
+	"os"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/fdlimit"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/rawdb"
+	"github.com/ethereum/go-ethereum/eth"
+	"github.com/ethereum/go-ethereum/eth/catalyst"
+	"github.com/ethereum/go-ethereum/eth/ethconfig"
+	"github.com/ethereum/go-ethereum/eth/filters"
+	"github.com/ethereum/go-ethereum/eth/tracers"
+	_ "github.com/ethereum/go-ethereum/eth/tracers/native" // It registers its tracers.
+	"github.com/ethereum/go-ethereum/node"
+	"github.com/ethereum/go-ethereum/p2p"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/keelhaul/keelhaul/engine/execution"
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
+)
+
+// A library is go-ethereum without peers. It stores the sealed blocks in geth's own format, answers the reads of those, and
+// imports the blocks that the engine has missed.
+type library struct {
+	node *node.Node
+	eth  *eth.Ethereum
+}
+
+// openLibrary opens the database in the working directory, and locks it.
+func openLibrary(genesis *core.Genesis, listen netip.AddrPort) (*library, error) {
+	handles, err := fdlimit.Current()
+	if err != nil {
+		return nil, err
+	}
+	settings := node.DefaultConfig
+	settings.Name, settings.DataDir, settings.IPCPath = "geth", ".", "./"+engineapi.RPCSocket
+	settings.P2P = p2p.Config{NoDiscovery: true, NoDial: true}
+	settings.AuthAddr, settings.AuthPort, settings.JWTSecret = listen.Addr().String(), int(listen.Port()), engineapi.JWTFile
+	stack, err := node.New(&settings)
+	if err != nil {
+		return nil, err
+	}
+	if err := removeLeftovers(); err != nil {
+		return nil, errors.Join(err, stack.Close())
+	}
+	c := ethconfig.Defaults
+	c.Genesis, c.NetworkId, c.SyncMode = genesis, genesis.Config.ChainID.Uint64(), ethconfig.FullSync
+	// In any other mode, a kill loses the states of the last 128 blocks or more, and a flush makes open readers fail.
+	c.StateScheme, c.NoPruning, c.TransactionHistory = rawdb.HashScheme, true, 0
+	c.DatabaseCache, c.TrieCleanCache, c.TrieDirtyCache, c.SnapshotCache, c.DatabaseHandles = 512, 307, 0, 205, handles/2
+	c.Miner.GasCeil, c.EngineMaxReorgDepth, c.RPCEVMTimeout = evm.HeaderGasLimit, 0, engineapi.ReadTimeout
+	c.EthDiscoveryURLs, c.SnapDiscoveryURLs, c.TxPool.NoLocals = nil, nil, true
+	backend, err := eth.New(stack, &c)
+	if err != nil {
+		return nil, errors.Join(err, stack.Close())
+	}
+	backend.SetSynced() // Otherwise the Engine API would not go back to an earlier block.
+	return &library{stack, backend}, nil
+}
+
+// removeLeftovers removes what the library writes without an fsync, and makes anew only if it is missing: a secret that is
+// not whole, and its stores of peers and of blobs, which are never used.
+func removeLeftovers() error {
+	const secretBytes = 32
+	if text, err := os.ReadFile(engineapi.JWTFile); err == nil && len(common.FromHex(strings.TrimSpace(string(text)))) != secretBytes {
+		if err := os.Remove(engineapi.JWTFile); err != nil {
+			return err
+		}
+	}
+	return errors.Join(os.RemoveAll("geth/nodes"), os.RemoveAll("geth/blobpool"))
+}
+
+// serve opens the Engine API's port, which also has the namespace "eth", and the socket that has all namespaces.
+func (l *library) serve(engine *execution.Engine) error {
+	pending, err := execution.NewReads(engine, l.eth)
+	if err != nil {
+		return err
+	}
+	logs := filters.NewFilterAPI(filters.NewFilterSystem(l.eth.APIBackend, filters.Config{LogQueryLimit: ethconfig.Defaults.LogQueryLimit}))
+	l.node.RegisterAPIs(append(tracers.APIs(l.eth.APIBackend), rpc.API{Namespace: "eth", Service: logs}, rpc.API{Namespace: "eth", Service: pending}))
+	if err := catalyst.Register(l.node, l.eth); err != nil {
+		return err
+	}
+	if err := l.node.Start(); err != nil {
+		return err
+	}
+	// The pool gets no transaction, but would recover every sender of each block, which took a sixth of the processor time.
+	return l.eth.TxPool().Close()
+}
+
+// close saves what spares the next start some work. The process must then exit, since the library's own way to stop would
+// wait for ever for the pool.
+func (l *library) close() error {
+	l.eth.BlockChain().Stop()
+	return l.eth.ChainDb().SyncKeyValue()
+}

@@ -1,0 +1,113 @@
+// Command keelhaul-engine executes the legs of one node of an EVM chain. `keelhaul engine` prepares its directory, and
+// starts it there.
+//
+// This program links go-ethereum's library, of which one file is under the GPL. So it has a module of its own, and is
+// distributed under version 3 of the GPL, which is in the file COPYING at the root of the repository.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/netip"
+	netrpc "net/rpc"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/log"
+
+	"github.com/keelhaul/keelhaul/engine/execution"
+	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
+)
+
+func main() {
+	dir := flag.String("datadir", "", "the directory that `keelhaul engine` has prepared")
+	var listen netip.AddrPort
+	flag.TextVar(&listen, "listen", listen, "the address of the Engine API")
+	flag.Parse()
+	// With warnings, the library logs each call that reverts, with a reason of any length.
+	log.SetDefault(log.NewLogger(log.NewTerminalHandlerWithLevel(os.Stderr, slog.LevelError, false)))
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	defer stop()
+	if err := run(ctx, *dir, listen); err != nil {
+		fmt.Fprintln(os.Stderr, "keelhaul-engine:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context, dir string, listen netip.AddrPort) (err error) {
+	if dir == "" || !listen.IsValid() {
+		return errors.New("start this program with `keelhaul engine`")
+	}
+	// The path of a socket has at most 107 bytes, so the sockets are named relative to the directory.
+	if err := os.Chdir(dir); err != nil {
+		return err
+	}
+	text, err := os.ReadFile(engineapi.GenesisFile)
+	if err != nil {
+		return err
+	}
+	var genesis core.Genesis
+	if err := json.Unmarshal(text, &genesis); err != nil {
+		return fmt.Errorf("read %s: %w", engineapi.GenesisFile, err)
+	}
+	l, err := openLibrary(&genesis, listen)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, l.close()) }()
+
+	engine := execution.New(l.eth.BlockChain(), l.eth.ChainDb())
+	defer engine.Start()()
+	socket, err := serveLegs(engine) // It comes first, so that an engine which answers on its port is whole.
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	if err := l.serve(engine); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// serveLegs serves the methods of package engineapi, to this user only.
+func serveLegs(engine *execution.Engine) (net.Listener, error) {
+	server := netrpc.NewServer()
+	if err := server.Register(engine); err != nil {
+		return nil, err
+	}
+	if err := os.Remove(engineapi.LegsSocket); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	socket, err := net.Listen("unix", engineapi.LegsSocket)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Chmod(engineapi.LegsSocket, 0o600); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	go func() {
+		for {
+			if conn, err := socket.Accept(); err == nil {
+				go server.ServeConn(conn)
+			} else if errors.Is(err, net.ErrClosed) {
+				return
+			} else {
+				time.Sleep(acceptPause)
+			}
+		}
+	}()
+	return socket, nil
+}
+
+// acceptPause follows a connection that could not be accepted, as when the process has no descriptor left.
+const acceptPause = 100 * time.Millisecond

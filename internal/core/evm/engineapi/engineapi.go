@@ -1,0 +1,91 @@
+// Package engineapi defines what the node of an EVM chain and its engine say to each other, beyond Ethereum's Engine API.
+//
+// The calls are those of net/rpc, on a Unix socket in the engine's directory. Both programs come from one build, and
+// nothing here is stored.
+package engineapi
+
+import (
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+)
+
+// The engine's directory holds these files, beside its database.
+const (
+	GenesisFile = "genesis.json"
+	JWTFile     = "jwt.hex"
+	// LegsSocket serves the methods of this package, and RPCSocket serves go-ethereum's.
+	LegsSocket = "legs.ipc"
+	RPCSocket  = "geth.ipc"
+)
+
+// These are the methods on LegsSocket.
+const (
+	// MethodFeed takes a Feed, and returns before its legs have run.
+	MethodFeed = "Engine.Feed"
+	// MethodAwait returns once all legs have run that were fed before the call.
+	MethodAwait = "Engine.Await"
+	// MethodSeal takes an Order, stores its block as the engine's head, and returns a Sealed.
+	MethodSeal = "Engine.Seal"
+)
+
+// None stands for no argument, or no result.
+type None struct{}
+
+// ReadTimeout is how long a client's read may run the EVM, and how long it may wait for legs to run.
+const ReadTimeout = 2 * time.Second
+
+// CodeNotReady is the JSON-RPC error code of a read at "pending" while the engine has no such state.
+const CodeNotReady = -38100
+
+// A Leg is the transaction at one position, with the sender that the node has recovered. Raw is empty if the position is void.
+type Leg struct {
+	From common.Address
+	Raw  []byte
+}
+
+// A Context is all that a leg can see of its block's header, but for the parent.
+type Context struct {
+	Number, Time uint64
+	Coinbase     common.Address
+}
+
+// A Block is what the engine needs to execute a block.
+type Block struct {
+	Context
+	Legs []Leg
+	// Payments become the block's withdrawals, which follow its legs.
+	Payments evm.Credits
+}
+
+// A Feed names every block after the node's last sealed one, up to that of the newest leg. It replaces the Feed before it.
+type Feed struct {
+	Parent common.Hash
+	Blocks []OpenBlock
+}
+
+// An OpenBlock is a block that is not sealed. Its Context and Payments are forecasts.
+type OpenBlock struct {
+	Block
+	// Kept is how many legs the block keeps from the last Feed. Legs has those after them.
+	Kept int
+}
+
+// An Order is a block to seal. Its result depends on no Feed.
+type Order struct {
+	Block
+	Parent common.Hash
+	Extra  []byte
+}
+
+// Sealed is the result of an Order.
+type Sealed struct {
+	Header []byte // in RLP
+	// FillerNonce is that of the block's first filler, or 0 if it has none.
+	FillerNonce uint64
+	// Gains says by how much the block's transactions have changed each balance, modulo 2^256.
+	Gains map[common.Address]uint256.Int
+}
