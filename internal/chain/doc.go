@@ -6,6 +6,6 @@
 //   - rpc answers Ethereum's JSON-RPC, and serves the public blocks.
 //   - salvage puts a chain together from stopped disks. No running node imports it.
 //
-// This package connects them in run.go. Before legs reach the event loop, inbox.go has them fsynced and acknowledges
-// them, and prepare.go verifies them. twinblocks.go fetches what a standby has sealed while this node was away.
+// This package connects them in run.go. Before legs reach the event loop, prepare.go verifies them.
+// twinblocks.go fetches what a standby has sealed while this node was away.
 package chain

@@ -11,7 +11,7 @@ const maxJoinedBytes = 512 << 10
 
 // prepare verifies the legs in a peer's messages before the messages reach the event loop. The messages stay in order,
 // so a Ping that follows legs waits for their verification.
-func (p *process) prepare(messages []any) []any {
+func (p *process) prepare(_ string, messages []any) []any {
 	messages = joinLegs(messages)
 	for i, message := range messages {
 		messages[i] = p.verifyIfNew(message)
@@ -34,6 +34,7 @@ func joinLegs(messages []any) (joined []any) {
 			last.Sequence, last.VoucherTag = legs.Sequence, legs.VoucherTag
 			last.Basis, last.PeakGasLimit = legs.Basis, legs.PeakGasLimit
 			last.Deadline, last.LastDeadline = legs.Deadline, legs.LastDeadline
+			last.IsUnawaited = last.IsUnawaited && legs.IsUnawaited
 		} else {
 			joined = append(joined, message)
 			last = legs // A message of another type sets last to nil.

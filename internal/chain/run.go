@@ -48,7 +48,7 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 	p.publish()
 	p.registerMetrics(n)
 	n.Status, n.Leaving = p.status, p.prepareToStop
-	p.onLoop, p.saveLegs, n.Prepare = n.Do, store.SaveLegs, store.SavingAttestations(p.receive)
+	n.Prepare = store.SavingAttestations(p.prepare)
 	n.FollowTopology(p.FollowTopology)
 	runEngine := p.attachEngine(client)
 	rpc.Register(n.Mux, rpc.Source{
@@ -79,10 +79,6 @@ type process struct {
 	network   *config.Network
 	engine    *geth.Engine // nil on a simulated chain
 	published atomic.Pointer[machine.Progress]
-	inboxes   sync.Map              // the *inbox of each peer, by name
-	streaming atomic.Pointer[inbox] // the one that last got legs of the leader's stream
-	onLoop    func(func(now time.Time))
-	saveLegs  func([]*protocol.Legs) (ok bool)
 	// fetchOrders passes the blocks that the node lacks to followTwin.
 	fetchOrders chan machine.FetchOrder
 	// stopAskedAt is when an orderly stop began, or zero.

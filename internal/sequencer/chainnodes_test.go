@@ -136,3 +136,29 @@ func TestAReceiptWaitsForBothNodesOfItsChainWhileBothAreLive(t *testing.T) {
 		expectWait("once that node has fallen silent", 2, false)
 	}
 }
+
+// Guarantees: G22.
+func TestALegIsDeliveredOnceItIsSavedByEachNodeThatKeepsUp(t *testing.T) {
+	r := newRig(t)
+	r.followTopology(&config.Topology{Nodes: []config.Node{{Name: "ferrow.standby", Role: config.ChainRole}}})
+	start, end := protocol.Cursor{Block: 9}, protocol.Cursor{Block: 9, Next: 1}
+	for _, c := range []struct {
+		own, standby protocol.Saved
+		want         protocol.Cursor
+	}{
+		{protocol.Saved{End: start}, protocol.Saved{End: start}, start},
+		{protocol.Saved{End: end}, protocol.Saved{End: start, WaitMs: 200}, start},
+		{protocol.Saved{End: end}, protocol.Saved{End: start, WaitMs: 400}, end},
+		{protocol.Saved{End: start, WaitMs: 400}, protocol.Saved{End: end}, end},
+	} {
+		r.run(timing.HeartbeatInterval)
+		for name, saved := range map[string]*protocol.Saved{"ferrow": &c.own, "ferrow.standby": &c.standby} {
+			r.Receive(r.now, name, &protocol.Pong{
+				ID: r.host.lastPing[name], ChainMs: uint64(r.now.UnixMilli()), Held: []protocol.Cursor{end}, Saved: saved,
+			})
+		}
+		if r.tracker.Refresh(); r.tracker.Delivered(r.now, 0) != c.want {
+			t.Errorf("with %+v, the watermark is %+v", c, r.tracker.Delivered(r.now, 0))
+		}
+	}
+}

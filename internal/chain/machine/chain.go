@@ -80,6 +80,7 @@ type Chain struct {
 	tickedAt time.Time // when Tick last ran
 
 	sources  legSources
+	saving   saving
 	finality finality
 	keepers  keepers
 	skipped  promise.Sequence // the highest Ping.Skipped since the start
@@ -193,11 +194,11 @@ func (c *Chain) Tick(now time.Time) {
 	}
 }
 
-// Flush acknowledges new legs, and answers the Pings whose commit cursor the chain has reached. The event loop calls it
+// Flush saves and acknowledges new legs, and answers the Pings whose commit cursor the chain has reached. The event loop calls it
 // after a burst of events.
 func (c *Chain) Flush(now time.Time) {
 	if c.checked() {
-		c.acknowledgeLegs()
+		c.saveLegs(now)
 		for _, r := range c.sources.replicas {
 			c.sendPong(now, r)
 		}

@@ -20,7 +20,7 @@
 //
 //   - chain.go has the event handlers and the phases. seal.go has the rule for sealing.
 //   - complete.go tells of which blocks the chain is sure to hold every leg.
-//   - sources.go chooses the sequencer from which legs are pulled, and answers Pings.
+//   - sources.go chooses the sequencer from which legs are pulled, and answers Pings. saving.go acknowledges them.
 //   - verify.go and state.go check legs, charge their senders and seal blocks. execute.go has them executed.
 //   - outlook.go tells an EVM chain's engine of the legs that are not sealed.
 //   - finality.go posts blocks to settlement, and checks the chain's blocks against the final ones.

@@ -21,14 +21,8 @@ func (c *Chain) sealClosed() {
 		s.sealBlock(b, c.store.Append)
 	}
 	if s.Head() != before {
-		c.sync()
+		c.state.sync(c.store)
 	}
-}
-
-// sync makes the log durable, and with it the blocks that are sealed by now.
-func (c *Chain) sync() {
-	s, last := c.state, c.state.Head().Header.Number
-	c.store.Sync(func() { s.durable = max(s.durable, last) })
 }
 
 // complete applies the credits of the result of nextBlock, and finishes its header. result is nil on a simulated chain.

@@ -35,16 +35,6 @@ func (c *Chain) SettlementHeight() uint64 { return c.finality.height }
 // AccountRows returns the size of the table of accounts.
 func (c *Chain) AccountRows() int { return c.state.accounts.Rows() }
 
-// NoteAcknowledging makes the chain a witness of legs that its host acknowledges. Any goroutine may call it.
-func (c *Chain) NoteAcknowledging(legs *protocol.Legs) { c.acknowledged.note(legs) }
-
-// NoteAcknowledged spares the chain an acknowledgement, if its host has given one for all the legs that it holds.
-func (c *Chain) NoteAcknowledged(end protocol.Cursor) {
-	if c.state.Cursor() == end {
-		c.sources.hasNewLegs = false
-	}
-}
-
 // NewestVoucher returns the voucher of the last acknowledged legs, or nil.
 func (c *Chain) NewestVoucher() *protocol.Voucher { return c.acknowledged.voucher() }
 

@@ -117,7 +117,7 @@ func (c *Chain) sealThrough(last promise.BlockNumber) {
 	s.closed = max(s.closed, last)
 	c.sealClosed()
 	if closesBlocks && s.Head().Header.Number < s.closed && !c.knowsNextPayments() {
-		c.sync() // The seal may wait for long, and a recovery must find the legs.
+		s.sync(c.store) // The seal may wait for long, and a recovery must find the legs.
 	}
 }
 

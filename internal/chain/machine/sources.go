@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -43,7 +42,6 @@ type legSources struct {
 	behindSince    time.Time // since when the chain has been behind without getting a leg; zero if it is not behind
 	replacedSlowAt time.Time // when a source was last replaced for being slow
 	leader         string    // Legs.Leader of the last new legs
-	hasNewLegs     bool      // legs have arrived since the last LegsAck
 }
 
 // A replica is what the chain knows about one sequencer.
@@ -195,14 +193,14 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *VerifiedLegs) {
 		return
 	}
 	c.acknowledged.note(legs.Legs)
+	c.saving.isAwaited = c.saving.isAwaited || !legs.IsUnawaited
 	s.acceptLegs(legs, c.store, &c.Counts)
 	if s.Cursor() == before {
 		return
 	}
 	ls.behindSince = time.Time{}
-	ls.hasNewLegs, ls.leader = true, legs.Leader
-	// The leader sends legs before it signs their receipts, so the leader becomes the source whenever it brings new
-	// legs.
+	ls.leader = legs.Leader
+	// The leader is the first to know legs, so it becomes the source whenever it brings new ones.
 	if legs.Leading && r != ls.source {
 		if ls.source != nil {
 			c.stopStream(now, ls.source)
@@ -293,14 +291,6 @@ func (c *Chain) stopStream(now time.Time, r *replica) {
 	c.net.Send(r.name, &protocol.PullLegs{Stop: true})
 }
 
-// acknowledgeLegs tells the source, or the leader for whom it streams, that new legs have arrived. Receipts wait for that.
-func (c *Chain) acknowledgeLegs() {
-	if ls := &c.sources; ls.hasNewLegs && ls.source != nil {
-		ls.hasNewLegs = false
-		c.net.Send(cmp.Or(ls.leader, ls.source.name), &protocol.LegsAck{Cursor: c.state.Cursor()})
-	}
-}
-
 // sendPong answers the newest of r's Pings whose commit cursor the chain has reached, if there is one.
 func (c *Chain) sendPong(now time.Time, r *replica) {
 	s := c.state
@@ -319,6 +309,7 @@ func (c *Chain) sendPong(now time.Time, r *replica) {
 		ChainMs:   uint64(now.UnixMilli()),
 		Held:      s.HeldAfter(ping.Final),
 		Sealed:    s.closed,
+		Saved:     c.describeSaved(now),
 		Sequence:  c.highestSequence(),
 		Intent:    c.intent(now),
 		Stalled:   c.isStalled(now),
@@ -331,13 +322,4 @@ func (c *Chain) sendPong(now time.Time, r *replica) {
 // every earlier block to further ones. MaxInclusions, the most blocks that may have open promises, is a generous limit.
 func IsTooFarAhead(legs *protocol.Legs, due promise.BlockNumber) bool {
 	return legs.Block > due+protocol.MaxInclusions
-}
-
-// LastKeptElsewhere returns the last block that is durable in the log of blocks, or final.
-func (c *Chain) LastKeptElsewhere() promise.BlockNumber {
-	last := c.state.durable
-	for _, r := range c.sources.replicas {
-		last = max(last, r.lastPing.Final)
-	}
-	return last
 }

@@ -46,8 +46,10 @@ type State struct {
 	shown    promise.BlockNumber // the last block that settlement has accepted, and that clients may therefore see
 	sequence promise.Sequence    // the highest sequence number that the chain has received
 	basis    protocol.Basis      // the latest that came with legs or a Ping
-	rebuilt  uint64              // as in Checkpoint
-	latest   latestPayments
+	// saved is how far the legs are known to be fsynced, and syncing how far they will be after the last Store.Sync.
+	saved, syncing protocol.Cursor
+	rebuilt        uint64 // as in Checkpoint
+	latest         latestPayments
 	// needsRebuild marks a state that could not be restored. Only its final, sequence and basis are valid.
 	needsRebuild bool
 
@@ -401,7 +403,7 @@ func (s *State) Finalize(number promise.BlockNumber) {
 	}
 }
 
-// AcceptReceived takes legs from the log of received ones, if they continue the state's.
+// AcceptReceived takes legs that a disk has kept, if they continue the state's.
 func (s *State) AcceptReceived(legs *protocol.Legs, store appender) {
 	if at := s.Cursor(); at.Compare(legs.After) >= 0 && at.Compare(legs.End()) < 0 {
 		s.acceptLegs(&VerifiedLegs{Legs: legs}, store, new(Counts))

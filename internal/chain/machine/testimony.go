@@ -7,7 +7,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-// lastAcknowledged is the last promise whose leg an inbox or the event loop has taken. The chain is its witness from then on.
+// lastAcknowledged is the last promise whose leg the chain has taken. The chain is its witness from then on.
 type lastAcknowledged struct {
 	mu      sync.Mutex
 	highest protocol.HighestSequence

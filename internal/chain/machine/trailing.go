@@ -97,7 +97,7 @@ func (s *State) Adopt(records []blockstore.Record, encodedSeal []byte, store Sto
 		}
 		store.Append(encoded)
 	}
-	store.Sync(func() { s.durable = max(s.durable, number) })
+	s.sync(store)
 	return nil
 }
 

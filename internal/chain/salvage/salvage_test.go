@@ -123,12 +123,11 @@ func open(g *genesis.Genesis, dir string) (*store.Store, *machine.State, error) 
 	return store.Open(&node.Node{Net: network, DataDir: dir, Logger: slog.New(slog.DiscardHandler)}, 0)
 }
 
-// openAndSave leaves a data directory whose node has done nothing but acknowledge legs.
+// openAndSave leaves a data directory whose node, of release 5, has done nothing but acknowledge legs.
 func openAndSave(g *genesis.Genesis, dir string, legs *protocol.Legs) error {
 	d, _, err := open(g, dir)
 	if err != nil {
 		return err
 	}
-	d.SaveLegs([]*protocol.Legs{legs})
-	return d.Close()
+	return errors.Join(d.Close(), store.WriteReceived(dir, salvageOptions(disk.OS, 1<<20), []*protocol.Legs{legs}))
 }

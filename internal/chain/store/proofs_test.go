@@ -33,7 +33,7 @@ func TestAChainSavesItsAttestationBeforeItShowsAFinalBlock(t *testing.T) {
 
 func TestTheVoucherOfTheLastLegsOutlastsARestart(t *testing.T) {
 	r, d := newPrunableStore(t)
-	r.NoteAcknowledging(&protocol.Legs{Sequence: 2, VoucherTag: []byte{1}})
+	r.Deliver("a", &protocol.Legs{Sequence: 2, VoucherTag: []byte{1}})
 	d.Follow(r.Now, r.Chain)
 	Want(t, "error", errors.Join(d.voucher.save(true), d.Close()), nil)
 	d, _, err := r.open(0)

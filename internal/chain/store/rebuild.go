@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // RebuildBackoff is the pause after a failed rebuild. Without the pause, the chain would fetch the checkpoints again at
@@ -62,9 +63,48 @@ func (d *Store) Rebuild(target machine.RebuildTarget, done func(*machine.State))
 // the event loop.
 func (d *Store) resume(state *machine.State) {
 	d.grownBytes = 0
-	if err := d.received.each(func(_ uint64, legs *protocol.Legs) { state.AcceptReceived(legs, d) }); err != nil {
+	for _, legs := range d.loggedLegsAfter(state.LastFinal()) {
+		state.AcceptReceived(legs, d)
+	}
+	if err := d.moveReceived(state); err != nil {
 		d.node.Logger.Warn("some received legs must come from the sequencers again", "error", err)
 	}
+}
+
+// loggedLegsAfter returns the legs that the log has for the blocks after a final one. A void position has lost its
+// transaction, and leaves a gap. If the log is damaged, it returns none, since it cannot tell which are missing.
+func (d *Store) loggedLegsAfter(final promise.BlockNumber) (list []*protocol.Legs) {
+	var runs []*blockstore.Run
+	for number := d.log.Next(); number > d.log.First(); number-- {
+		encoded, err := d.log.Read(number - 1)
+		var record blockstore.Record
+		if err == nil {
+			record, err = blockstore.Decode(encoded)
+		}
+		if err != nil {
+			return nil
+		}
+		// A block's legs may precede the seals of earlier blocks, but not by more than this.
+		isLongBefore := record.Kind == blockstore.SealRecord && record.Start.Block+protocol.MaxInclusions < final
+		if isLongBefore || record.Run != nil && record.Start.Block <= final {
+			break
+		}
+		if record.Run != nil {
+			runs = append(runs, record.Run)
+		}
+	}
+	after, gasLimit := protocol.Cursor{Block: final + 1}, d.node.Net.Current().Chains[d.chain].PeakGasLimit()
+	for _, r := range slices.Backward(runs) {
+		legs := &protocol.Legs{
+			After: after, Block: r.Start.Block, First: r.Start.Next, Sequence: r.Sequence, Basis: r.Basis,
+			Deadline: r.Deadline, LastDeadline: r.LastDeadline, PeakGasLimit: gasLimit,
+		}
+		for i := 0; i < len(r.Legs) && len(r.Legs[i].Raw) > 0; i++ {
+			legs.Txs = append(legs.Txs, r.Legs[i].Raw)
+		}
+		list, after = append(list, legs), protocol.Cursor{Block: r.Start.Block, Next: r.Start.Next + promise.Position(len(r.Legs))}
+	}
+	return list
 }
 
 // rebuild returns the state at the target, and makes the disk hold it. It fetches only the blocks since a checkpoint, and

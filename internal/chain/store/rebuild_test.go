@@ -67,16 +67,25 @@ func TestAChainsTransactionsOutliveItsDiskAndTheSequencersLogs(t *testing.T) {
 }
 
 func TestARebuildKeepsTheAcknowledgedLegsOfLaterBlocks(t *testing.T) {
-	withCopies(t, func(t *testing.T, r *copiesRig) {
-		r.grow(2)
-		legs := &protocol.Legs{After: protocol.Cursor{Block: 2, Next: 1}, Block: 3, Txs: [][]byte{paymentOf(3)}}
-		Want(t, "error", r.disk.received.save([]*protocol.Legs{legs}), nil)
-		r.stopChain()
-		Want(t, "error", os.RemoveAll(filepath.Join(r.dir, LogDir)), nil)
-		r.startChain()
-		Want(t, "error", r.tryRebuild(), nil)
-		Want(t, "the end of the legs, with no sequencer's help", r.State.Cursor(), legs.End())
-	})
+	unpayable := Bob.Pay(7)
+	for name, c := range map[string]struct {
+		txs  [][]byte
+		want protocol.Cursor
+	}{
+		"all":                   {[][]byte{paymentOf(3)}, protocol.Cursor{Block: 4, Next: 1}},
+		"up to a void position": {[][]byte{paymentOf(3), unpayable}, protocol.Cursor{Block: 3, Next: 1}},
+	} {
+		withCopies(t, func(t *testing.T, r *copiesRig) {
+			r.grow(2)
+			first := &protocol.Legs{After: protocol.Cursor{Block: 2, Next: 1}, Block: 3, Txs: c.txs}
+			r.State.AcceptReceived(first, r.disk)
+			r.State.AcceptReceived(&protocol.Legs{After: first.End(), Block: 4, Txs: [][]byte{paymentOf(4)}}, r.disk)
+			r.stopChain()
+			r.startChain()
+			Want(t, "error", r.tryRebuild(), nil)
+			Want(t, name+": the end of the legs, with no sequencer's help", r.State.Cursor(), c.want)
+		})
+	}
 }
 
 func TestARebuildNeedsNoKeeperThatHasEveryBlock(t *testing.T) {

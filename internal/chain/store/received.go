@@ -1,47 +1,29 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"sync"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/promise"
 )
+
+// Until release 5 a chain wrote each leg to a log of received legs first, and a power cut may have left some only there. A
+// recovery passes such legs on in the same form. A node moves them into its log of blocks when it starts.
 
 const (
 	receivedDir             = "received"
 	maxReceivedSegmentBytes = 16 << 20
 )
 
-// receivedLegs is a write-ahead log of legs as they come from the sequencers. They are fsynced here before anything else
-// sees them, so every acknowledgement outlasts a power cut. The log of blocks would not do: it takes legs only once they
-// are verified and executed, and no receipt should wait for that. Any goroutine may use a receivedLegs.
-type receivedLegs struct {
-	log *disk.Log
-
-	// saving is held during a save. After a failed one, no later legs may count as durable.
-	saving  sync.Mutex
-	failure error
-
-	mu     sync.Mutex // guards appends, and the fields below
-	buffer bytes.Buffer
-	starts []blockStart // in ascending order
-}
-
-// A blockStart names the first log record with legs of a block or of a later one.
-type blockStart struct {
-	block  promise.BlockNumber
-	record uint64
-}
-
-// storedLegs is what the log keeps of a protocol.Legs. The order of its fields is a disk format.
+// storedLegs is what that log keeps of a protocol.Legs. The order of its fields is a disk format.
 type storedLegs struct {
 	AfterBlock, Block                    promise.BlockNumber
 	AfterNext, First                     promise.Position
@@ -51,120 +33,75 @@ type storedLegs struct {
 	Txs                                  [][]byte
 }
 
-// openReceivedLegs opens the log, and passes its legs to replay in the order in which they came. Damage shortens the
-// log, and the sequencers then supply the rest.
-func openReceivedLegs(dir string, options disk.Options, replay func(*protocol.Legs)) (*receivedLegs, error) {
-	log, err := disk.Open(dir, disk.Options{
+func openReceived(dataDir string, options disk.Options) (*disk.Log, error) {
+	return disk.Open(filepath.Join(dataDir, receivedDir), disk.Options{
 		FS: options.FS, SegmentBytes: min(options.SegmentBytes, maxReceivedSegmentBytes), Urgent: true, ReadOnly: options.ReadOnly,
 	})
-	if err != nil {
-		return nil, err
-	}
-	r := &receivedLegs{log: log}
-	err = r.each(func(record uint64, legs *protocol.Legs) {
-		r.noteStart(legs.Block, record)
-		replay(legs)
-	})
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", dir, err), log.Close())
-	}
-	return r, nil
 }
 
-// each passes the legs of each log record to visit, in the order in which they came.
-func (r *receivedLegs) each(visit func(record uint64, legs *protocol.Legs)) error {
-	for number, end := r.log.First(), r.log.Next(); number < end; number++ {
+// ReadReceived returns the received legs of a data directory, in the order in which they came. Damage shortens the list.
+func ReadReceived(dataDir string, options disk.Options) (list []*protocol.Legs, err error) {
+	options.ReadOnly = true
+	log, err := openReceived(dataDir, options)
+	if errors.Is(err, disk.ErrNoRecord) || errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	for number := log.First(); number < log.Next(); number++ {
 		var s storedLegs
-		encoded, err := r.log.Read(number)
-		if number < r.log.First() {
-			continue // It was pruned meanwhile.
-		}
+		encoded, err := log.Read(number)
 		if err == nil {
 			err = rlp.DecodeBytes(encoded, &s)
 		}
 		if err != nil {
-			return fmt.Errorf("read log record %d: %w", number, err)
+			return nil, fmt.Errorf("read record %d of %s: %w", number, filepath.Join(dataDir, receivedDir), err)
 		}
-		visit(number, &protocol.Legs{
+		list = append(list, &protocol.Legs{
 			After: protocol.Cursor{Block: s.AfterBlock, Next: s.AfterNext}, Block: s.Block, First: s.First,
 			Sequence: s.Sequence, Basis: s.Basis, Deadline: s.Deadline, LastDeadline: s.LastDeadline,
 			PeakGasLimit: s.PeakGasLimit, Txs: s.Txs,
 		})
 	}
+	return list, nil
+}
+
+// WriteReceived durably adds received legs to a data directory that no Store has open.
+func WriteReceived(dataDir string, options disk.Options, list []*protocol.Legs) (err error) {
+	log, err := openReceived(dataDir, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, log.Sync(), log.Close()) }()
+	for _, l := range list {
+		encoded, err := rlp.EncodeToBytes(&storedLegs{
+			l.After.Block, l.Block, l.After.Next, l.First, l.Sequence, l.Basis, l.Deadline, l.LastDeadline, l.PeakGasLimit, l.Txs,
+		})
+		if err == nil {
+			err = log.Append(encoded)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
-func (r *receivedLegs) noteStart(block promise.BlockNumber, record uint64) {
-	if n := len(r.starts); n == 0 || block > r.starts[n-1].block {
-		r.starts = append(r.starts, blockStart{block, record})
-	}
-}
-
-// save makes legs durable, with one fsync.
-func (r *receivedLegs) save(list []*protocol.Legs) error {
-	r.saving.Lock()
-	defer r.saving.Unlock()
-	for i := 0; i < len(list) && r.failure == nil; i++ {
-		r.failure = r.append(list[i])
-	}
-	if r.failure == nil {
-		r.failure = r.log.Sync()
-	}
-	return r.failure
-}
-
-// close waits for a save that is under way, and fails all later ones.
-func (r *receivedLegs) close() error {
-	r.saving.Lock()
-	defer r.saving.Unlock()
-	r.failure = fs.ErrClosed
-	return r.log.Close()
-}
-
-func (r *receivedLegs) append(l *protocol.Legs) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.buffer.Reset()
-	err := rlp.Encode(&r.buffer, &storedLegs{
-		l.After.Block, l.Block, l.After.Next, l.First, l.Sequence, l.Basis, l.Deadline, l.LastDeadline, l.PeakGasLimit, l.Txs,
-	})
-	if err != nil {
+// moveReceived gives a state the received legs that continue its own, and removes their log once they are durable. If the
+// state could not take them all, as before a rebuild, that log stays.
+func (d *Store) moveReceived(state *machine.State) error {
+	list, err := ReadReceived(d.node.DataDir, blockstore.LogOptions(d.RetainBytes()))
+	if err != nil || state.IsLost() {
 		return err
 	}
-	r.noteStart(l.Block, r.log.Next())
-	return r.log.Append(r.buffer.Bytes())
-}
-
-// prune may drop the legs of the blocks up to last.
-func (r *receivedLegs) prune(last promise.BlockNumber) error {
-	r.mu.Lock()
-	for len(r.starts) > 0 && r.starts[0].block <= last {
-		r.starts = r.starts[1:]
+	for _, legs := range list {
+		state.AcceptReceived(legs, d)
 	}
-	needed := r.log.Next()
-	if len(r.starts) > 0 {
-		needed = r.starts[0].record
+	if len(list) > 0 {
+		if err := d.log.Sync(); err != nil || d.failed || state.Cursor().Compare(list[len(list)-1].End()) < 0 {
+			return err
+		}
 	}
-	r.mu.Unlock()
-	return r.log.Prune(needed)
-}
-
-// ReadReceived returns the acknowledged legs in a data directory that no Store has open.
-func ReadReceived(dataDir string, options disk.Options) (list []*protocol.Legs, err error) {
-	log, err := openReceivedLegs(filepath.Join(dataDir, receivedDir), options, func(legs *protocol.Legs) { list = append(list, legs) })
-	if errors.Is(err, disk.ErrNoRecord) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return list, log.close()
-}
-
-// WriteReceived durably adds acknowledged legs to a data directory that no Store has open.
-func WriteReceived(dataDir string, options disk.Options, list []*protocol.Legs) error {
-	log, err := openReceivedLegs(filepath.Join(dataDir, receivedDir), options, func(*protocol.Legs) {})
-	if err != nil {
-		return err
-	}
-	return errors.Join(log.save(list), log.close())
+	return disk.RemoveTree(disk.OS, filepath.Join(d.node.DataDir, receivedDir))
 }

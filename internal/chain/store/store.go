@@ -1,4 +1,4 @@
-// Package store is a chain's data directory: the log of blocks, the received legs, the checkpoint and the proofs. It
+// Package store is a chain's data directory: the log of blocks, the checkpoint and the proofs. It
 // prunes and repairs them, rebuilds a lost disk, and lets settlement's members copy it.
 package store
 
@@ -66,9 +66,6 @@ type Store struct {
 	ages        *blockAges // Only the goroutine that prunes uses it.
 	attestation *proofFile[protocol.Attestation]
 	voucher     *proofFile[protocol.Voucher]
-	received    *receivedLegs
-	// keptElsewhere is the last block whose legs received need not keep.
-	keptElsewhere atomic.Uint64
 
 	waiting atomic.Pointer[func()] // the callback for the next fsync
 	wake    chan struct{}          // wakes the goroutine that fsyncs
@@ -138,11 +135,7 @@ func Open(n *node.Node, chain int) (*Store, *machine.State, error) {
 		err = errors.Join(d.migrateIndex(), d.shrink(options.SegmentBytes))
 	}
 	if err == nil {
-		d.received, err = openReceivedLegs(filepath.Join(n.DataDir, receivedDir), options, func(legs *protocol.Legs) {
-			if !state.IsLost() {
-				state.AcceptReceived(legs, d)
-			}
-		})
+		err = d.moveReceived(state)
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, d.Close())
@@ -224,7 +217,7 @@ func (d *Store) Start() (stop func() error) {
 	workers.Go(func() { d.failOnError(d.Pages.Run(ctx)) })
 	workers.Go(func() {
 		tick := func(time.Time) error {
-			return errors.Join(d.voucher.save(false), d.received.prune(promise.BlockNumber(d.keptElsewhere.Load())), d.indexAndPrune())
+			return errors.Join(d.voucher.save(false), d.indexAndPrune())
 		}
 		d.failOnError(handleEach(ctx, ticker.C, tick))
 	})
@@ -249,7 +242,6 @@ func (d *Store) Start() (stop func() error) {
 
 // Follow notes what may be pruned, and starts a checkpoint if one is due. The event loop calls it at each tick.
 func (d *Store) Follow(now time.Time, c *machine.Chain) {
-	d.keptElsewhere.Store(uint64(c.LastKeptElsewhere()))
 	d.voucher.newest.Store(c.NewestVoucher())
 	if s := c.State(); s != nil {
 		d.noteFinal(c.SettlementHeight(), s.FinalID())
@@ -346,11 +338,6 @@ func (d *Store) failOnError(err error) (ok bool) {
 	return err == nil
 }
 
-// SaveLegs stops the node if it cannot make the legs durable.
-func (d *Store) SaveLegs(list []*protocol.Legs) (ok bool) {
-	return d.failOnError(d.received.save(list))
-}
-
 // Fail implements Store.
 func (d *Store) Fail(err error) { d.node.Fail(err) }
 
@@ -379,12 +366,7 @@ func (d *Store) Sync(done func()) {
 }
 
 // Close closes the files.
-func (d *Store) Close() (err error) {
-	if d.received != nil {
-		err = d.received.close()
-	}
-	return errors.Join(err, d.Blocks.Close(), d.History.Pruned.Close())
-}
+func (d *Store) Close() error { return errors.Join(d.Blocks.Close(), d.History.Pruned.Close()) }
 
 // NextRecord returns the number that Append will give next.
 func (d *Store) NextRecord() uint64 { return d.log.Next() }

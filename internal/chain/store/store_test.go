@@ -186,18 +186,20 @@ func TestTheHighestPromiseBeyondDamageIsRemembered(t *testing.T) {
 	}
 }
 
-func TestAcknowledgedLegsOutlastTheLossOfTheLogsUnsyncedEnd(t *testing.T) {
+func TestTheReceivedLegsOfRelease5MoveIntoTheLogOfBlocks(t *testing.T) {
 	r, d := newPrunableStore(t)
 	next := protocol.Cursor{Block: finalBlocks + 1}
 	legs := &protocol.Legs{After: next, Block: next.Block, Deadline: 40, Txs: [][]byte{Alice.Pay(finalBlocks)}}
 	afterAGap := &protocol.Legs{After: protocol.Cursor{Block: next.Block, Next: 2}, Block: next.Block + 1, Txs: [][]byte{Bob.Pay(0)}}
-	Want(t, "saved", d.SaveLegs([]*protocol.Legs{legs, afterAGap}), true)
-	Want(t, "error", errors.Join(d.received.prune(finalBlocks), d.Close()), nil)
+	dir, options := d.node.DataDir, blockstore.LogOptions(d.RetainBytes())
+	Want(t, "error", errors.Join(d.Close(), WriteReceived(dir, options, []*protocol.Legs{afterAGap, legs})), nil)
 
 	d, state, err := r.open(0)
 	Want(t, "error", err, nil)
 	defer d.Close()
 	Want(t, "the cursor", state.Cursor(), legs.End())
+	_, err = os.Stat(filepath.Join(dir, receivedDir))
+	Want(t, "the old log is gone", os.IsNotExist(err), true)
 	record, err := d.log.Read(d.log.Next() - 1)
 	Want(t, "error", err, nil)
 	run, err := blockstore.Decode(record)

@@ -69,6 +69,15 @@ type Pong struct {
 	Stalled bool `pb:"55"`
 	// CutOff says that settlement goes on without this node. So its twin's blocks become final, whatever this one holds.
 	CutOff bool `pb:"70"`
+	// Saved is nil from a node of release 5, which has all that it holds on disk.
+	Saved *Saved `pb:"400"`
+}
+
+// Saved says how far a node has fsynced its legs.
+type Saved struct {
+	End Cursor `pb:"1"`
+	// WaitMs is how long the node's current fsync has taken so far.
+	WaitMs uint64 `pb:"2"`
 }
 
 // An Intent says whether a chain's node has been asked to stop.
@@ -79,7 +88,7 @@ const (
 	Leaving
 )
 
-// LegsAck tells the sequencer that streams a chain's legs how far the chain has come, sooner than a Pong would.
+// LegsAck tells the sequencer that streams a chain's legs how far the chain has them on disk, sooner than a Pong would.
 type LegsAck struct {
 	Cursor Cursor `pb:"1"`
 }
@@ -113,6 +122,8 @@ type Legs struct {
 	VoucherTag []byte `pb:"65"`
 	// Leader is set, with Leading, by a follower of release 5 that streams in that leader's place. The leader gets the LegsAck.
 	Leader string `pb:"90"`
+	// IsUnawaited lets the chain put off its fsync and its LegsAck.
+	IsUnawaited bool `pb:"400"`
 }
 
 // End returns the cursor after these legs.
@@ -141,7 +152,7 @@ type PricePeak struct {
 	Second uint64 `pb:"3"`
 }
 
-// A ChainStatus is what one sequencer knows of one chain. Held, Sealed and Sequence are as in Pong.
+// A ChainStatus is what one sequencer knows of one chain. Held, Sealed, Sequence and Saved are as in Pong.
 type ChainStatus struct {
 	Known     bool                `pb:"1"`
 	DelayMs   uint64              `pb:"2"` // the round trip of a leg, or the wait so far if that is longer
@@ -154,5 +165,6 @@ type ChainStatus struct {
 	// Disconnected says that the chain has closed its connections to this sequencer, and has not answered since.
 	Disconnected bool `pb:"30"`
 	// Stalled says that no node of the chain is known that can seal, and is not cut off. See Pong.
-	Stalled bool `pb:"55"`
+	Stalled bool   `pb:"55"`
+	Saved   *Saved `pb:"400"`
 }

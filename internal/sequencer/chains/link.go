@@ -131,6 +131,7 @@ func (c *nodeLink) ownStatus(now time.Time) protocol.ChainStatus {
 		Sealed:    c.lastPong.Sealed,
 		Sequence:  c.lastPong.Sequence,
 		Stalled:   c.lastPong.Stalled,
+		Saved:     c.lastPong.Saved,
 	}
 }
 

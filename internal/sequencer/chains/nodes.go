@@ -70,15 +70,15 @@ func (c *chainLink) ownStatus(now time.Time) protocol.ChainStatus {
 }
 
 // received returns how far the chain has acknowledged legs. best is its bestStatus. Of two nodes, both must have the legs,
-// unless one is down or too far behind to get promises by itself.
+// unless one is down or does not keep up.
 func (c *chainLink) received(now time.Time, best *protocol.ChainStatus, lagLimit time.Duration) protocol.Cursor {
-	cursor := acknowledged(best)
+	cursor := saved(best)
 	for _, n := range c.nodes {
-		cursor = later(cursor, n.acked)
+		cursor = later(later(cursor, n.acked), saved(new(n.ownStatus(now))))
 	}
 	for _, n := range c.nodes {
-		if own := n.ownStatus(now); len(c.nodes) > 1 && own.Known && !n.isGone() && own.DelayMs <= timing.Millis(lagLimit) {
-			cursor = earlier(cursor, later(n.acked, acknowledged(&own)))
+		if own := n.ownStatus(now); len(c.nodes) > 1 && !n.isGone() && keepsUp(&own, lagLimit) {
+			cursor = earlier(cursor, later(n.acked, saved(&own)))
 		}
 	}
 	return cursor

@@ -1,6 +1,7 @@
 package chains
 
 import (
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -10,17 +11,18 @@ import (
 // A Delivery says how the delivery of legs to one chain stands.
 type Delivery struct {
 	Received  protocol.Cursor // how far the chain has acknowledged legs, to any replica
-	IsFailing bool            // the chain is down, or lags too much to get promises
+	IsFailing bool            // the chain is down, or takes over Tuning.LagLimit to receive or to save legs
 }
 
 // Delivery returns how the delivery to a chain stands. It costs far more than HasAcknowledged.
 func (cm *Monitor) Delivery(now time.Time, chain int) Delivery {
 	link := &cm.links[chain]
 	best := link.bestStatus(now)
+	nodeKeepsUp := func(n *nodeLink) bool { return keepsUp(new(n.ownStatus(now)), cm.tuning.LagLimit) }
 	afterFinal := protocol.Cursor{Block: cm.book.Final(chain) + 1}
 	return Delivery{
 		Received:  later(link.received(now, &best, cm.tuning.LagLimit), afterFinal),
-		IsFailing: !best.Known || best.DelayMs > timing.Millis(cm.tuning.LagLimit) || link.disconnected(),
+		IsFailing: link.disconnected() || !keepsUp(&best, cm.tuning.LagLimit) && !slices.ContainsFunc(link.nodes, nodeKeepsUp),
 	}
 }
 
@@ -36,6 +38,20 @@ func (c *Node) LacksFrom(now time.Time) protocol.Cursor {
 		status = c.bestStatus(now)
 	}
 	return acknowledged(&status)
+}
+
+// keepsUp reports whether a node receives and saves its legs within a limit.
+func keepsUp(status *protocol.ChainStatus, limit time.Duration) bool {
+	isSaving := status.Saved == nil || status.Saved.WaitMs <= timing.Millis(limit)
+	return status.Known && status.DelayMs <= timing.Millis(limit) && isSaving
+}
+
+// saved returns how far a node is known to have its legs on disk.
+func saved(status *protocol.ChainStatus) protocol.Cursor {
+	if status.Saved == nil {
+		return acknowledged(status)
+	}
+	return status.Saved.End
 }
 
 // acknowledged returns how far a chain is known to have come in its stream of legs.

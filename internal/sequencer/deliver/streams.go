@@ -183,6 +183,7 @@ func (ls *Streams) streamLegs(chain int, n *nodeStream, maxMessages int) {
 		legs.Basis = ls.book.Basis()
 		legs.VoucherTag = ls.tag(legs.Sequence, legs.Basis)
 		legs.Leading = ls.leading
+		legs.IsUnawaited = !ls.hurried.MayHave(ls.book.Genesis().Chains[chain].ChainID)
 		c.streamed = legs.End()
 		ls.sendLegs(n.node.Name(), legs)
 	}

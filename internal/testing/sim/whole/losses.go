@@ -64,12 +64,12 @@ func (w *world) mayHaveUndone(leg promise.Leg) bool {
 	return w.sealOf(leg) < w.undidBlocksAt && w.mayHaveLostEveryCopy(w.nodeOfChain(leg.ChainID), 0)
 }
 
-// readReceivedLegs returns the bytes of the chains' logs of received legs, by the chain's ID.
+// readReceivedLegs returns the bytes of the chains' logs of blocks, by the chain's ID.
 func (w *world) readReceivedLegs() map[uint64][]byte {
 	logs := map[uint64][]byte{}
 	for _, chain := range w.of(config.ChainRole) {
 		for _, n := range chain.twins() {
-			for _, name := range filesIn(n.machine.Disk.FS, dataOnDisk+"/received") {
+			for _, name := range filesIn(n.machine.Disk.FS, dataOnDisk+"/blocks") {
 				logs[chain.chainID()] = append(logs[chain.chainID()], contentOf(n.machine.Disk.FS, name)...)
 			}
 		}
