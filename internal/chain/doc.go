@@ -7,5 +7,5 @@
 //   - salvage puts a chain together from stopped disks. No running node imports it.
 //
 // This package connects them in run.go. Before legs reach the event loop, prepare.go verifies them.
-// twinblocks.go fetches what a standby has sealed while this node was away.
+// relay.go fetches legs while no sequencer is in reach, and twinblocks.go what a standby has sealed while this node was away.
 package chain

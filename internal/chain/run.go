@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/rollup/legrelay"
 )
 
 // Run runs the simulated chain that n is named after, until ctx ends or its disk fails.
@@ -33,6 +34,10 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 		return err
 	}
 	if err := checkEngine(n, index, client != nil); err != nil {
+		return err
+	}
+	identity, err := n.Net.Identity(n.Name)
+	if err != nil {
 		return err
 	}
 	store, state, err := store.Open(n, index)
@@ -60,6 +65,8 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 	stop := store.Start()
 	var engine sync.WaitGroup
 	engine.Go(func() { runEngine(serving) })
+	legrelay.Relay(n.Transport, n.Net)
+	engine.Go(func() { p.askRelays(serving, identity) })
 	stopWatching := p.watchForTwin()
 	err = n.Run(ctx, p)
 	stopWatching()

@@ -294,3 +294,46 @@ func TestARequestThatHasWaitedInTheBookAwaitsItsLegs(t *testing.T) {
 	c.acknowledge(0)
 	g.expectReceipts(clusterStep, "waited")
 }
+
+func TestARelayGetsOnlyTheLegsOfBlocksThatAreDue(t *testing.T) {
+	c := newCluster(t)
+	open := c.propose()
+	want := &protocol.WantOverdueLegs{ChainID: c.network.Genesis.Chains[0].ChainID}
+	c.runUntil(c.seal(open).Add(-clusterStep))
+	early, err := c.follower().streams.Overdue(c.now, want)
+	if err != nil || len(early.Legs) > 0 || early.Closed >= open {
+		t.Errorf("before block %d is due, a relay gets %+v, and %v", open, early, err)
+	}
+	c.step()
+	due, err := c.follower().streams.Overdue(c.now, want)
+	if err != nil || len(due.Legs) != 1 || due.End != due.Legs[0].End() || due.Closed != open {
+		t.Errorf("once it is due, a relay gets %+v, and %v", due, err)
+	}
+}
+
+// Guarantees: G22.
+func TestALoneFollowerDeliversWhatItKnowsToBeDecided(t *testing.T) {
+	c := newCluster(t)
+	c.runUntilPing()
+	open, survivor := c.propose(), c.follower()
+	c.run(8 * clusterStep)
+	if c.receipts() != 1 || c.legsSent() > 0 {
+		t.Fatal("the receipt should have left, and its leg not")
+	}
+	for _, r := range c.replicas {
+		r.dead = r != survivor
+	}
+	c.run(5 * time.Second)
+	var announced protocol.Cursor
+	c.loses = func(sent envelope) bool {
+		if ping, isPing := sent.message.(*protocol.Ping); isPing && sent.to == "ferrow" {
+			announced = ping.CommitCursor
+		}
+		return false
+	}
+	survivor.Receive(c.now, "ferrow", &protocol.PullLegs{})
+	c.run(2 * timing.HeartbeatInterval)
+	if end := (protocol.Cursor{Block: open, Next: 1}); announced != end || !slices.Equal(c.heldLegs, []protocol.Cursor{end}) {
+		t.Errorf("the survivor has announced %+v, and sent %+v", announced, c.heldLegs)
+	}
+}

@@ -64,6 +64,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Leaving = func(time.Time) bool { return h.sequencer.PrepareToStop() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
 	h.followReplicas()
+	if err := h.supplyRelays(running); err != nil {
+		return err
+	}
 	n.Transport.Offer(adminTransfer, h.handleAdmin)
 	waiver.Offer(n, func() string { return h.sequencer.Replica.Leader() },
 		func(node string) { h.sequencer.witnesses.Waive(node) })

@@ -23,6 +23,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record/query"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
+	"github.com/keelhaul/keelhaul/internal/rollup/legrelay"
 )
 
 const (
@@ -94,6 +95,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		member.sequencers = t.NamesAfter(config.Sequencer, member.sequencers)
 		witnesses.topology = t
 	})
+	legrelay.Relay(n.Transport, n.Net)
 	raftlog.OfferList(n, func() *raftlog.Replica { return log })
 	queries := query.ForMember(n.Net.Genesis, store)
 

@@ -188,13 +188,7 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *VerifiedLegs) {
 	if r == ls.source {
 		ls.emptyPulls = 0
 	}
-	if IsTooFarAhead(legs.Legs, s.genesis.BlockAt(s.chain, now.UnixMilli())) {
-		c.Counts.Rejected += uint64(len(legs.Txs))
-		return
-	}
-	c.acknowledged.note(legs.Legs)
-	c.saving.isAwaited = c.saving.isAwaited || !legs.IsUnawaited
-	s.acceptLegs(legs, c.store, &c.Counts)
+	c.takeLegs(now, legs)
 	if s.Cursor() == before {
 		return
 	}
@@ -208,6 +202,32 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *VerifiedLegs) {
 		ls.source = r
 		ls.emptyPulls = 0
 		r.rewoundAt = time.Time{}
+	}
+}
+
+// takeLegs gives the state legs whose After its cursor has reached.
+func (c *Chain) takeLegs(now time.Time, legs *VerifiedLegs) {
+	s := c.state
+	if isTooFarAhead(legs.Legs, s.genesis.BlockAt(s.chain, now.UnixMilli())) {
+		c.Counts.Rejected += uint64(len(legs.Txs))
+		return
+	}
+	c.acknowledged.note(legs.Legs)
+	c.saving.isAwaited = c.saving.isAwaited || !legs.IsUnawaited
+	s.acceptLegs(legs, c.store, &c.Counts)
+}
+
+// ReceiveRelayed takes a protocol.OverdueLegs that a sequencer has signed.
+func (c *Chain) ReceiveRelayed(now time.Time, list []*VerifiedLegs, end protocol.Cursor, closed promise.BlockNumber) {
+	hasReached := func(cursor protocol.Cursor) bool { return c.checked() && c.state.Cursor().Compare(cursor) >= 0 }
+	for _, legs := range list {
+		if hasReached(legs.After) {
+			c.takeLegs(now, legs)
+		}
+		legs.release()
+	}
+	if hasReached(end) {
+		c.closedByLog = max(c.closedByLog, closed)
 	}
 }
 
@@ -318,8 +338,8 @@ func (c *Chain) sendPong(now time.Time, r *replica) {
 	})
 }
 
-// IsTooFarAhead reports whether no honest promise is as far beyond the block that is due. Accepting such legs would close
+// isTooFarAhead reports whether no honest promise is as far beyond the block that is due. Accepting such legs would close
 // every earlier block to further ones. MaxInclusions, the most blocks that may have open promises, is a generous limit.
-func IsTooFarAhead(legs *protocol.Legs, due promise.BlockNumber) bool {
+func isTooFarAhead(legs *protocol.Legs, due promise.BlockNumber) bool {
 	return legs.Block > due+protocol.MaxInclusions
 }

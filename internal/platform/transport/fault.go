@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -47,6 +48,16 @@ type faults struct{ atomic.Pointer[Fault] }
 func (f *faults) blocks(role config.Role) bool {
 	fault := f.Load()
 	return fault != nil && slices.Contains(fault.Block, role)
+}
+
+// awaitDelay returns once the fault's delay of a role has passed, or ctx has ended.
+func (f *faults) awaitDelay(ctx context.Context, role config.Role) {
+	if fault := f.Load(); fault != nil && fault.Delay == role {
+		select {
+		case <-time.After(time.Duration(fault.Ms) * time.Millisecond):
+		case <-ctx.Done():
+		}
+	}
 }
 
 // path returns the way from a peer, with a delay of its role counted as distance.

@@ -42,6 +42,9 @@ func (t *Transport) Fetch(
 
 // fetch is Fetch for the address in peer.
 func (t *Transport) fetch(ctx context.Context, peer config.Node, name string, argument []byte, read func(*bufio.Reader) error) error {
+	if name == protocol.RelayedLegsTransfer {
+		t.faults.awaitDelay(ctx, config.Sequencer) // These legs are the sequencers', whichever way they come.
+	}
 	conn, err := t.dialAt(ctx, peer, hello{Transfer: name, Argument: argument})
 	if err == nil {
 		defer conn.close()

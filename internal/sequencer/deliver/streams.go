@@ -165,27 +165,37 @@ func (ls *Streams) StreamBacklogs() {
 // streamLegs sends a node up to maxMessages messages of legs, and notes whether any legs are left.
 func (ls *Streams) streamLegs(chain int, n *nodeStream, maxMessages int) {
 	c := &n.stream
-	mayStream := c.streaming && ls.replica.CaughtUp() && !ls.book.HasDiverged()
-	if !mayStream || ls.book.CommitCursor(chain).Compare(c.streamed) <= 0 {
+	if !c.streaming || !ls.mayStream() || ls.book.CommitCursor(chain).Compare(c.streamed) <= 0 {
 		c.behind = false
 		return
 	}
 	for range maxMessages {
-		legs := ls.book.Legs(chain, c.streamed, LegsMessageBytes)
+		legs := ls.nextLegs(chain, c.streamed)
 		if legs == nil {
 			c.behind = false
 			return
 		}
-		// The book has dropped the legs of final blocks. A node whose twin has posted those may lack them.
-		if afterFinal := (protocol.Cursor{Block: ls.book.Final(chain) + 1}); legs.After.Compare(afterFinal) < 0 {
-			legs.After = afterFinal
-		}
-		legs.Basis = ls.book.Basis()
-		legs.VoucherTag = ls.tag(legs.Sequence, legs.Basis)
 		legs.Leading = ls.leading
 		legs.IsUnawaited = !ls.hurried.MayHave(ls.book.Genesis().Chains[chain].ChainID)
 		c.streamed = legs.End()
 		ls.sendLegs(n.node.Name(), legs)
 	}
 	c.behind = ls.book.CommitCursor(chain).Compare(c.streamed) > 0
+}
+
+func (ls *Streams) mayStream() bool { return ls.replica.CaughtUp() && !ls.book.HasDiverged() }
+
+// nextLegs returns the message with a chain's next legs after a cursor, or nil if there are none.
+func (ls *Streams) nextLegs(chain int, after protocol.Cursor) *protocol.Legs {
+	legs := ls.book.Legs(chain, after, LegsMessageBytes)
+	if legs == nil {
+		return nil
+	}
+	// The book has dropped the legs of final blocks. A node whose twin has posted those may lack them.
+	if afterFinal := (protocol.Cursor{Block: ls.book.Final(chain) + 1}); legs.After.Compare(afterFinal) < 0 {
+		legs.After = afterFinal
+	}
+	legs.Basis = ls.book.Basis()
+	legs.VoucherTag = ls.tag(legs.Sequence, legs.Basis)
+	return legs
 }

@@ -13,6 +13,7 @@ import (
 // These bugs explain no violation. They only name scripts.
 const (
 	suretyPaysForOutage   = 1508
+	chainIsCutOff         = 1576
 	etherIsMisplaced      = 1597
 	witnessesAreAwaited   = 1852
 	expiryIsInDoubt       = 1902
@@ -24,6 +25,7 @@ const (
 // pinned has a script for each bug that seeds have shown. Its faults are fixed, so no change of code reshuffles them.
 var pinned = map[knownBug]script{
 	suretyPaysForOutage:   {"legs die with the sequencers, and then with their chain", (*world).missLegsInBothWays, true},
+	chainIsCutOff:         {"chains reach settlement, and no sequencer", (*world).cutChainsFromSequencers, true},
 	etherIsMisplaced:      {"the record forgets a penalty that was paid out", (*world).forgetAPenalty, false},
 	noCopyIsLeft:          {"a chain and all members lose their disks", (*world).loseEveryCopy, false},
 	newcomerIsAwaited:     {"the members restart before an added chain has run", (*world).restartBeforeAFirstStart, true},
@@ -40,7 +42,10 @@ var pinned = map[knownBug]script{
 
 // pin replaces a seed's script. The seed still draws the network's shape and the requests.
 func (w *world) pin(bug knownBug) {
-	w.script, w.changesReplicas, w.standbys, w.isPinned = pinned[bug], false, 0, true
+	w.script, w.changesReplicas, w.isPinned = pinned[bug], false, true
+	if bug != chainIsCutOff {
+		w.standbys = 0
+	}
 }
 
 func (w *world) forgetAPenalty() {

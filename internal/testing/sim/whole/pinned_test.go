@@ -81,6 +81,11 @@ func TestASuretyRepaysItsChainsMissesAndNoOthers(t *testing.T) {
 	passPinned(t, suretyPaysForOutage, 2, sparedByAnOutage)
 }
 
+// Guarantees: G26, G28, G52.
+func TestLegsReachAChainThatIsCutFromTheSequencers(t *testing.T) {
+	passPinned(t, chainIsCutOff, 3, keptByRelay)
+}
+
 func TestASuccessorPutsAllEtherWhereItBelongs(t *testing.T) {
 	passPinned(t, etherIsMisplaced, pinnedNetworks, "successors")
 }

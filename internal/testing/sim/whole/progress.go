@@ -72,7 +72,7 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 	// A leg that is missed voids its sender's later legs (G3), so a fault counts for as long as a block is open.
 	openFor := w.Tuning.Cutoff + time.Duration(w.Genesis.Slot(w.Genesis.ChainByID(leg.ChainID)))*time.Millisecond
 	incidents := slices.DeleteFunc(w.during(p.request.sent-openFor, seal), func(i *incident) bool {
-		return i.harm == paused || i.name == absence.name || isShortSplit(i)
+		return i.harm == paused || i.name == absence.name || isSplit(i)
 	})
 	victims := w.victimsOf(incidents)
 	hasHarm := func(harms ...harm) bool {
@@ -117,7 +117,7 @@ func (w *world) sequencersBackAt(seal moment) moment {
 // mayLoseBlock reports whether a fault after the seal may have cost a leg its block, or made that block final too late.
 func (w *world) mayLoseBlock(leg promise.Leg, final *outcome) bool {
 	chain, seal := w.nodeOfChain(leg.ChainID), w.sealOf(leg)
-	incidents := slices.DeleteFunc(w.during(seal, w.finalBy(seal)), isShortSplit)
+	incidents := slices.DeleteFunc(w.during(seal, w.finalBy(seal)), isSplit)
 	victims := w.victimsOf(incidents)
 	if final.holds(leg) {
 		return slices.Contains(victims, chain) || w.hitMajority(incidents, config.Settlement)

@@ -74,7 +74,7 @@ func (w *world) splitChain(twins nodes) {
 	}
 }
 
-func isShortSplit(i *incident) bool { return i.name == shortSplit.name }
+func isSplit(i *incident) bool { return i.name == shortSplit.name || i.name == longSplit.name }
 
 // replaceStandby removes the first chain's standby, and gives the chain a new one on an empty machine.
 func (w *world) replaceStandby() {

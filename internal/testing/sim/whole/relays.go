@@ -1,0 +1,37 @@
+package whole
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const keptByRelay = "promises made after their chain was cut from the sequencers"
+
+// longSplit leaves a chain without a node that reaches both the sequencers and settlement. The members relay its legs, so it
+// excuses no broken promise, however long it lasts (G26, G28).
+var longSplit = fault{"long split of a chain", impaired, func(w *world, i *incident) {
+	if len(i.nodes) > 1 {
+		shortSplit.begin(w, i)
+	} else {
+		i.cut(linksBetween(i.nodes, w.of(config.Sequencer)))
+	}
+}}
+
+// splitChainForLong plays a longSplit until after the deadlines.
+func (w *world) splitChainForLong(twins nodes) {
+	i := w.inject(longSplit, twins)
+	w.users.hurry()
+	time.Sleep(time.Duration(int64(w.Genesis.GraceBlocks+10)*w.Genesis.SettlementBlockMs) * time.Millisecond)
+	isOnChain := func(leg promise.Leg) bool { return leg.ChainID == twins[0].chainID() }
+	for _, r := range w.users.requests {
+		if r.sent >= i.began && len(r.receipts) > 0 && slices.ContainsFunc(r.receipts[0].Promise.Legs, isOnChain) {
+			w.judge.counts[keptByRelay]++
+		}
+	}
+	w.heal(i)
+}
+
+func (w *world) cutChainsFromSequencers() { w.splitChainForLong(w.of(config.ChainRole)[0].twins()) }
