@@ -87,6 +87,7 @@ func (n *testNetwork) fetch(asker, relay string) (answers int, err error) {
 
 func TestAMemberOrATwinRelaysLegsOnlyToTheirChainAndAtABoundedRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))) // The bubble begins too early for a genesis.
 		n := newTestNetwork(t)
 		for _, relay := range []string{"settlement", "chain.standby"} {
 			if answers, err := n.fetch("chain", relay); answers != 1 || err != nil {

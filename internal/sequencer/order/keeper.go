@@ -191,6 +191,8 @@ func isRefusal(d admission.Decision) bool { return d.Refusal != refusal.None }
 // HandleDecided keeps the leader's announcement of how far it has decided.
 func (k *Keeper) HandleDecided(m *protocol.Decided) {
 	k.leaderDecided = *m
+	// Raft may tell of the commit only with its next heartbeat, and the leader may die before that, with the legs unsent.
+	k.replica.LearnCommit(raftlog.EntryID{Index: m.Index, Term: m.Term})
 	if k.toCompare == nil || m.Index < k.toCompare.Index {
 		k.toCompare = m
 	}
