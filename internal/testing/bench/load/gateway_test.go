@@ -24,11 +24,10 @@ import (
 // A fakeOperator admits requests as Keelhaul would. It decodes them with go-ethereum alone, and so checks the
 // generator's own encoding.
 type fakeOperator struct {
-	genesis  *genesis.Genesis
-	key      *ecdsa.PrivateKey
-	tamper   func(*promise.Promise)   // changes a promise before it is signed
-	forge    func(*promise.Signature) // changes its signature, if it is set
-	refusals int                      // how many more requests get block_full
+	genesis *genesis.Genesis
+	key     *ecdsa.PrivateKey
+	tamper  func(*promise.Promise)   // changes a promise before it is signed
+	forge   func(*promise.Signature) // changes its signature, if it is set
 
 	mu       sync.Mutex
 	nonces   map[senderChain]uint64
@@ -66,10 +65,6 @@ func (o *fakeOperator) admit(raws []hexutil.Bytes) (*promise.Receipt, *jsonrpc.E
 	p.RequestID = promise.RequestID(hashes, common.Hash{})
 	if o.receipts[p.RequestID] != nil {
 		return o.receipts[p.RequestID], nil
-	}
-	if o.refusals > 0 {
-		o.refusals--
-		return nil, refuse(refusal.BlockFull)
 	}
 	for _, raw := range raws {
 		if failure := o.addLeg(&p, raw); failure != nil {

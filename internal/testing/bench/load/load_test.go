@@ -1,11 +1,13 @@
 package load
 
 import (
+	"encoding/json"
 	"math/big"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -150,19 +152,22 @@ func TestAGatewayIsNotLeftForAnswersThatTheGeneratorHasYetToCheck(t *testing.T) 
 
 func TestADraftIsSignedAgainAfterARefusal(t *testing.T) {
 	run := newRun(t, 1)
-	run.Workload.Noise = nil
 	o := newFakeOperator(run.Genesis)
-	o.refusals = 60
-	nonces := map[[2]uint32]uint32{}
-	for _, r := range play(t, run, o.gateway(t, none)) {
-		for _, leg := range r.Legs {
-			if key := [2]uint32{r.Sender, uint32(leg.Chain)}; r.Outcome == history.Promised {
-				if leg.Nonce != nonces[key] {
-					t.Fatalf("the history has nonce %d for a leg that was signed with %d", leg.Nonce, nonces[key])
-				}
-				nonces[key]++
-			}
-		}
+	c := New(run, []string{""}, "test").clients[0]
+	legs := []workload.Leg{{Transaction: &run.Workload.Transactions[0]}}
+	c.signDrafts([]draft{c.draft(workload.Arrival{Serial: 1, Legs: legs}), c.draft(workload.Arrival{Serial: 2, Legs: legs})})
+	c.prepare()
+	c.wallet.refused(c.wallet.take(0), full)
+	c.prepare()
+	second := c.wallet.take(1)
+	var call struct {
+		Params [1]struct{ Txs []hexutil.Bytes }
+	}
+	if err := json.Unmarshal(second.message, &call); err != nil {
+		t.Fatal(err)
+	}
+	if receipt, failure := o.admit(call.Params[0].Txs); failure != nil || receipt.Promise.RequestID != second.ID() {
+		t.Errorf("the request after the refused one got %+v, %v", receipt, failure)
 	}
 }
 
