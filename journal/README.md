@@ -139,6 +139,7 @@ A few terms recur:
   event loop.
 - [pipeline.md](pipeline.md): The stages of a request run side by side, which halves the median and leaves the tail.
 - [tail.md](tail.md): The slowest requests wait for fresh memory, and for threads that queue beside idle cores.
+- [load-generator.md](load-generator.md): The load is signed ahead, and its pacers stand in for each other.
 - [memory-and-ticks.md](memory-and-ticks.md): Empty tables and spare heap took the memory. The slowest threads wait behind chains.
 - [lanes.md](lanes.md): Senders are recovered and hashes computed in SIMD lanes, with our own assembly for AVX-512 and
   AVX2.
