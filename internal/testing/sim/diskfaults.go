@@ -7,6 +7,7 @@ var diskFaults = []fault{
 	{"fail an fsync", replicated, false, (*world).failFsync},
 	{"fill a disk", replicated, false, (*world).fillDisk},
 	{"tear a page", replicated, true, (*world).tearPage},
+	{"lose an anchor", replicated, true, (*world).loseAnchor},
 }
 
 // replicaOn returns the replica that a sequencer or a settlement member hosts.

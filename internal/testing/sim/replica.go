@@ -24,7 +24,9 @@ import (
 type replica struct {
 	*node
 	disk logDisk
-	log  *raftlog.Replica
+	// anchor is nil in a world without anchors. No copy of the disk includes it.
+	anchor *storage.Anchor
+	log    *raftlog.Replica
 	// queue holds the writes that are not durable yet. While there are any, an fsync is under way.
 	queue []storage.Write
 	// failsOnce makes the next fsync fail. full counts the faults that make every fsync fail.
@@ -107,6 +109,9 @@ func (r *replica) open(election, tolerableDelay time.Duration, machine raftlog.S
 		ApplyBytes:      r.applyBytes,
 	}
 	stored := storage.Stored{HardState: d.hardState, Checkpoint: saved.At, First: d.first, Next: d.next(), Read: r.read}
+	if r.hasAnchors {
+		stored = r.readAnchor(stored)
+	}
 	r.log = must(raftlog.New(r.clock(), c, stored, r.host, r.machine))
 	r.lastChecked = saved.At
 }
@@ -136,7 +141,7 @@ func (r *replica) sync() {
 		if r.stopIfWriteFails() {
 			return
 		}
-		r.persist(r.queue[:count], math.MaxInt)
+		r.persistBesideAnchor(r.queue[:count], math.MaxInt)
 		r.queue = r.queue[count:]
 		if len(r.queue) > 0 {
 			r.sync()
@@ -146,7 +151,7 @@ func (r *replica) sync() {
 }
 
 // persist carries out writes, but stops after the given number of steps, because a crash can fall between any two.
-func (r *replica) persist(writes []storage.Write, steps int) {
+func (r *replica) persist(writes []storage.Write, steps int) (isComplete bool) {
 	d := &r.disk
 	step := func() bool {
 		steps--
@@ -172,7 +177,7 @@ func (r *replica) persist(writes []storage.Write, steps int) {
 		}
 		for _, entry := range w.Entries {
 			if !step() {
-				return
+				return false
 			}
 			if entry.GetIndex() != d.next() {
 				panic(fmt.Sprintf("%s writes entry %d as log record %d", r.Name, entry.GetIndex(), d.next()))
@@ -181,6 +186,7 @@ func (r *replica) persist(writes []storage.Write, steps int) {
 			r.judge.stored(r, raftlog.EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()})
 		}
 	}
+	return steps >= 0
 }
 
 func (r *replica) read(index uint64) (*pb.Entry, error) {
@@ -318,7 +324,7 @@ func (r *replica) crash() {
 		}
 		r.disk.state.Crash(r.random)
 	}
-	r.persist(r.queue, r.random.IntN(3*len(r.queue)+1))
+	r.persistBesideAnchor(r.queue, r.random.IntN(3*len(r.queue)+1))
 	r.queue = nil
 	r.saving = nil
 	r.fetched = nil

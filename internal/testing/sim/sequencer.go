@@ -53,6 +53,7 @@ func (s *sequencerNode) BeginLog(log epochs.Log) {
 	s.after(1, func() {
 		s.kill(true)
 		s.disk = logDisk{state: memlog.NewDisk(s.streams), log: log}
+		s.anchor = nil // Each log has its own.
 		s.revive()
 		s.disk.log.IsFounder = false
 	})

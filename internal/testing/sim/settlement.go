@@ -39,6 +39,9 @@ func (m *memberNode) startCore() shell.Actor {
 	m.open(cmp.Or(m.election, memberElection), settlement.TolerableDelay, machine)
 	m.core = settlement.NewMember(m.Network, m.Name, machine, m.log, m)
 	m.fillRecord()
+	if m.hasAnchors {
+		return unwitnessedMember{m.core, m.log}
+	}
 	return m.core
 }
 

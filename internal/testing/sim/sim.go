@@ -19,7 +19,8 @@
 //   - Storm: any faults hit any nodes, and overlap. Promises may break, and must then be paid. A disk is harmed if it
 //     is empty, old or damaged, and counts as harmed until its replica is trusted again. In each replicated log, either
 //     only a minority of disks is harmed at a time, or one intact disk holds the leader's entire log. Clocks are up to
-//     3 s off, and jump only at a restart.
+//     3 s off, and jump only at a restart. Three worlds in four have anchors. There, a majority of one log then
+//     restarts alone, and must serve.
 //   - Disaster: a storm that harms no disk is followed by the loss of a majority of the sequencers' disks, and by the
 //     operator's override. Either the operator overrides at once, by way of the sequencers in reach, or settlement
 //     knows every promise, and the sequencers must wait for the override by themselves. Without an override,
@@ -35,7 +36,8 @@
 //
 //   - sim.go, scenarios.go, stalls.go and faults.go choose the network and the faults of a run.
 //   - world.go, node.go and network.go simulate time, processes and links.
-//   - gateway.go, sequencer.go, chain.go, settlement.go and follower.go host the cores. replica.go hosts a Raft log.
+//   - gateway.go, sequencer.go, chain.go, settlement.go and follower.go host the cores. replica.go hosts a Raft log,
+//     and anchors.go its anchor.
 //   - clients.go and users.go make the load.
 //   - judge.go lists the rules and checks the replicated logs. promises.go checks what clients receive, verdicts.go
 //     checks the record, and allowed_breaks.go checks which promises an interruption may break.
@@ -114,6 +116,9 @@ func (w *world) play() (result Result) {
 	case storm:
 		// One storm in fifty outlasts the minute after which the book forgets a request.
 		w.playStorm(pick(w.planRand, 2, millis(80_000), 6000), true)
+		if w.hasAnchors {
+			w.restartMajority(w.replicas(oneOf(w.planRand, replicated)))
+		}
 	case disaster:
 		w.playStorm(1500, false)
 		w.playDisaster()

@@ -35,6 +35,8 @@ type world struct {
 	// skipInterruptions leaves the interruptions out of their scenarios, to show that bursts of requests alone break no
 	// rule.
 	skipInterruptions bool
+	// hasAnchors gives the replicas anchors. Without them they are as after the loss of all, and never intact.
+	hasAnchors bool
 	// planRand draws the network and the faults, and random draws everything else. A change to the system changes what
 	// the nodes send, but with two sources it leaves a seed's faults much as they were.
 	planRand, random *rand.Rand
@@ -82,7 +84,7 @@ func newWorld(seed uint64, logOutput io.Writer) *world {
 // newWorldOf returns a world with one of the scenarios, and a random network for that scenario.
 func newWorldOf(scenarios []scenario, seed uint64, logOutput io.Writer) *world {
 	w := newEmptyWorld(seed)
-	w.scenario = oneOf(w.planRand, scenarios)
+	w.scenario, w.hasAnchors = oneOf(w.planRand, scenarios), seed%4 != 0
 	w.populate(drawNetwork(w.planRand, w.scenario), logOutput)
 	return w
 }
