@@ -15,8 +15,14 @@ func (c *waiveCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if err != nil {
 		return err
 	}
-	if err = operator.Waive(ctx, c.Nodes...); err == nil {
-		fmt.Printf("No election waits for %s now. After the next restart of most replicas, one will again.\n", strings.Join(c.Nodes, ", "))
+	names := strings.Join(c.Nodes, ", ")
+	switch wasAwaited, err := operator.Waive(ctx, c.Nodes...); {
+	case err != nil:
+		return err
+	case wasAwaited:
+		fmt.Printf("The election has done without %s. A waiver holds for one election.\n", names)
+	default:
+		fmt.Printf("Nothing has changed: the members and the sequencers have leaders, and no election waits for %s.\n", names)
 	}
-	return err
+	return nil
 }

@@ -8,12 +8,11 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/chain/store"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/registry"
-	"github.com/keelhaul/keelhaul/internal/platform/transport"
+	"github.com/keelhaul/keelhaul/internal/platform/witness"
 )
 
 // registryRetryDelay is the pause before a node asks again whether its chain has been added.
@@ -31,11 +30,7 @@ func findOwnChain(ctx context.Context, n *node.Node) (int, error) {
 	if index() >= 0 {
 		return index(), nil
 	}
-	stopTestifying, err := testify(ctx, n)
-	if err != nil {
-		return 0, err
-	}
-	defer stopTestifying()
+	defer testify(ctx, n)()
 	for err := registry.Fetch(ctx, n.Net); index() < 0; err = registry.Fetch(ctx, n.Net) {
 		if ctx.Err() != nil {
 			return 0, fmt.Errorf("%s is no chain of the network; add it with keelhaul admin add-chain", n.Name)
@@ -46,26 +41,15 @@ func findOwnChain(ctx context.Context, n *node.Node) (int, error) {
 	return index(), store.SaveRegistry(disk.OS, n.DataDir, n.Net.Current())
 }
 
-// testify keeps telling the members how far a node has seen the record, until stop is called. Restarted members wait for
+// testify keeps telling the members how far a node has seen the record, until stop is called. Restarted members may wait for
 // that, and list no chains meanwhile.
-func testify(ctx context.Context, n *node.Node) (stop func(), err error) {
-	link, err := transport.New(n.Net, n.Name, n.Logger)
-	if err != nil {
-		return nil, err
-	}
-	report := &protocol.WantSettlementStatus{Attestation: store.SavedAttestation(disk.OS, n.DataDir)}
+func testify(ctx context.Context, n *node.Node) (stop func()) {
+	seen := protocol.Seen{Attestation: store.SavedAttestation(disk.OS, n.DataDir)}
 	ctx, cancel := context.WithCancel(ctx)
 	var teller sync.WaitGroup
-	teller.Go(func() {
-		defer link.Close()
-		for ; ctx.Err() == nil; rpcclient.Sleep(ctx, registryRetryDelay) {
-			for _, member := range n.Net.Names(config.Settlement) {
-				link.Send(member, report)
-			}
-		}
-	})
+	teller.Go(func() { witness.KeepTelling(ctx, n.Net, func() protocol.Seen { return seen }) })
 	return func() {
 		cancel()
 		teller.Wait()
-	}, nil
+	}
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gateway/ethrpc"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/gateway/sequenced"
-	"github.com/keelhaul/keelhaul/internal/gateway/witness"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -33,7 +32,6 @@ type gateway struct {
 	submittedUnits int64
 
 	uplink   *uplink
-	witness  *witness.Witness
 	node     *node.Node
 	metrics  *metrics
 	backlog  backlog
@@ -96,7 +94,6 @@ func newGateway(n *node.Node) *gateway {
 	g := &gateway{
 		Forwarder:    forwarder.New[replyTarget](link, rand.Uint64()),
 		uplink:       link,
-		witness:      witness.New(n.Transport),
 		node:         n,
 		metrics:      newMetrics(n),
 		chainsCheck:  &chainsCheck{network: n.Net},
@@ -104,7 +101,6 @@ func newGateway(n *node.Node) *gateway {
 		sockets:      jsonrpc.NewSockets(),
 		feed:         sequenced.New(n.Transport),
 	}
-	g.feed.NoteBasis = g.witness.Note
 	g.wallets = ethrpc.NewEndpoints(n.Net, g)
 	g.history = g.newHistory()
 	g.IsAbandoned = func(t *replyTarget) bool { return t.ctx.Err() != nil }
@@ -118,7 +114,6 @@ func newGateway(n *node.Node) *gateway {
 
 // Receive handles a message from a sequencer. It runs on the event loop.
 func (g *gateway) Receive(now time.Time, from string, message any) {
-	g.witness.Receive(from, message)
 	g.Forwarder.Receive(now, from, message)
 	g.feed.Receive(now, from, message)
 	leader, _ := g.Leader()

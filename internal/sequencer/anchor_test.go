@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,38 +11,27 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/witnesses"
 )
 
-// This cluster's chains and settlement remember no promise, as if their disks had gone back too.
+// The chains and settlement remember no promise, as if their disks had gone back too. So have all anchors but one.
+//
+// Guarantees: G4, G35.
 func TestAnyOneAnchorKeepsSequencersDownWhoseDisksAllWentBack(t *testing.T) {
 	for _, goesBack := range []bool{false, true} {
 		for witness := range 3 {
-			c := newCluster(t)
-			var old []replica
-			for _, r := range c.replicas {
-				old = append(old, replica{hardState: r.hardState, log: slices.Clone(r.log)})
-			}
-			c.propose()
+			c, restore := loseSecondPromise(t)
+			c.propose() // An anchor knows that an entry is committed from its next write on.
 			c.run(100 * time.Millisecond)
-			anchored := c.replicas[witness].witnesses.Anchor()
-			for i, r := range c.replicas {
-				if goesBack {
-					r.hardState, r.log = old[i].hardState, old[i].log
-				}
-				c.start(r)
+			if !goesBack {
+				restore = c.backUp()
 			}
-			c.inFlight = nil
-			c.eras.Held = protocol.Held{} // Settlement would otherwise be a witness too.
-			c.replicas[witness].witnesses.ResumeAnchor(anchored)
-
-			c.loses = func(e envelope) bool { // The votes arrive long before the anchor's answer.
-				_, isAnswer := e.message.(*protocol.HighestSequence)
-				return isAnswer && e.from == c.replicas[witness].name
-			}
-			c.run(2 * time.Second)
-			c.loses = nil
-			c.run(2 * time.Second)
+			kept := c.replicas[witness].anchor
+			restore(anchorsGoBack)
+			c.replicas[witness].anchor = kept
+			c.start(c.replicas[witness])
+			c.voucher, c.eras.Held = nil, protocol.Held{}
+			c.run(4 * time.Second)
 
 			isElected := slices.ContainsFunc(c.replicas, func(r *replica) bool { return r.Replica.Leading() })
-			warns := slices.ContainsFunc(c.replicas, func(r *replica) bool { return r.witnesses.Problem(r.now) == witnesses.LaterPromiseWarning })
+			warns := strings.Contains(c.problems(), witnesses.LaterPromiseWarning)
 			if isElected == goesBack || warns != goesBack {
 				t.Errorf("anchor %d, disks went back: %t, elected: %t, names the override: %t", witness, goesBack, isElected, warns)
 			}

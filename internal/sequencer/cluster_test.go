@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/crypto"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/gateway/witness"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
@@ -22,6 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
 	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
 	"github.com/keelhaul/keelhaul/internal/sequencer/offer"
+	"github.com/keelhaul/keelhaul/internal/sequencer/witnesses"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -49,7 +50,7 @@ type cluster struct {
 	legsTime           time.Duration // how long a leader takes to send one message of legs
 	replyTime          time.Duration // how long a leader takes to pass on one reply
 
-	gateway  *witness.Witness
+	voucher  *protocol.Voucher // the last that the first chain has got
 	eras     protocol.Eras     // what settlement holds
 	heldLegs []protocol.Cursor // the legs that the first chain holds; the other chains drop theirs
 	outputs  []output
@@ -93,7 +94,9 @@ type replica struct {
 	anchored     promise.Sequence
 
 	hardState storage.HardState // as last written
-	log       []*pb.Entry       // as last written, from index 1 on
+	anchor    storage.Anchor    // as last written
+	keys      *witnesses.VoucherKeys
+	log       []*pb.Entry // as last written, from index 1 on
 }
 
 func (r *replica) Send(to string, message any) {
@@ -107,7 +110,6 @@ func (r *replica) SendLegs(chain string, legs *protocol.Legs) {
 }
 
 func (r *replica) Reply(reply *answer.Draft) {
-	r.cluster.gateway.Receive(r.name, &protocol.Answer{Basis: reply.Basis})
 	r.cluster.replies = append(r.cluster.replies, reply)
 	r.cluster.outputs = append(r.cluster.outputs, output{at: r.cluster.now, reply: reply})
 	r.work(r.cluster.replyTime)
@@ -115,6 +117,7 @@ func (r *replica) Reply(reply *answer.Draft) {
 
 func (r *replica) Write(w storage.Write) {
 	r.writes++
+	r.anchor = r.anchor.Plan([]storage.Write{w}, 0).Next
 	if w.HardState != nil {
 		r.hardState = *w.HardState
 	}
@@ -171,7 +174,6 @@ func newClusterOf(t *testing.T, names ...string) *cluster {
 func newClusterWith(t *testing.T, edit func(*genesis.Genesis), names ...string) *cluster {
 	now := time.Now()
 	c := &cluster{t: t, now: now.Add(-time.Duration(now.Nanosecond()))}
-	c.restartGateway()
 	c.network = &config.Network{Genesis: genesis.Default(c.now)}
 	edit(c.network.Genesis)
 	c.network.Tuning = config.DefaultTuning()
@@ -186,7 +188,8 @@ func newClusterWith(t *testing.T, edit func(*genesis.Genesis), names ...string) 
 		c.network.Nodes = append(c.network.Nodes, config.Node{Name: name, Role: config.Sequencer})
 	}
 	for _, name := range names {
-		c.replicas = append(c.replicas, &replica{cluster: c, name: name})
+		keys := &witnesses.VoucherKeys{Own: witnesses.NewVoucherKey(crypto.Keccak256Hash([]byte(name)))}
+		c.replicas = append(c.replicas, &replica{cluster: c, name: name, anchor: storage.Anchor{IsLost: true}, keys: keys})
 	}
 	for _, r := range c.replicas {
 		c.start(r)
@@ -197,11 +200,12 @@ func newClusterWith(t *testing.T, edit func(*genesis.Genesis), names ...string) 
 
 // start runs a new process for a replica, on all that the replica has written so far.
 func (c *cluster) start(r *replica) {
-	*r = replica{cluster: c, name: r.name, hardState: r.hardState, log: r.log}
+	*r = replica{cluster: c, name: r.name, hardState: r.hardState, log: r.log, anchor: r.anchor, keys: r.keys}
 	seed := c.starts
 	c.starts++
 	quiet := slog.New(slog.DiscardHandler)
 	r.Sequencer = New(c.network, r.name, epochs.Log{}, seed, r, quiet)
+	r.voucherKeys = r.keys
 	settings := raftlog.Config{
 		Self: r.name, ElectionTimeout: c.network.Tuning.Election, TolerableDelay: offer.TolerableDelay, Seed: seed, Log: quiet,
 		CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, MemoryBytes: 1 << 30,
@@ -209,7 +213,7 @@ func (c *cluster) start(r *replica) {
 	for _, member := range c.replicas {
 		settings.Members = append(settings.Members, member.name)
 	}
-	stored := storage.Stored{HardState: r.hardState}
+	stored := storage.Stored{HardState: r.hardState, Anchor: new(r.anchor)}
 	if len(r.log) > 0 {
 		stored.First, stored.Next = 1, uint64(len(r.log))+1
 		stored.Read = func(index uint64) (*pb.Entry, error) { return r.log[index-1], nil }
@@ -220,8 +224,6 @@ func (c *cluster) start(r *replica) {
 	}
 	r.Attach(replica)
 }
-
-func (c *cluster) restartGateway() { c.gateway = witness.New(&replica{cluster: c, name: "gateway"}) }
 
 // seal returns when a block of the first chain seals.
 func (c *cluster) seal(block promise.BlockNumber) time.Time {
@@ -293,9 +295,6 @@ func (c *cluster) deliver(sent envelope) {
 	if c.loses != nil && c.loses(sent) {
 		return
 	}
-	if sent.to == "gateway" {
-		c.gateway.Receive(sent.from, sent.message)
-	}
 	g := c.network.Genesis
 	nowMs := c.now.UnixMilli()
 	answer := func(message any) { c.inFlight = append(c.inFlight, envelope{sent.to, sent.from, message}) }
@@ -303,6 +302,9 @@ func (c *cluster) deliver(sent envelope) {
 	case *protocol.Legs:
 		if g.ChainByName(sent.to) != 0 {
 			return
+		}
+		if voucher := (&protocol.Voucher{Sequence: m.Sequence, Basis: m.Basis, Tag: m.VoucherTag}); voucher.IsAfter(c.voucher) {
+			c.voucher = voucher
 		}
 		c.heldLegs = slices.DeleteFunc(c.heldLegs, func(held protocol.Cursor) bool { return held.Block == m.Block })
 		c.heldLegs = append(c.heldLegs, protocol.Cursor{Block: m.Block, Next: m.First + promise.Position(len(m.Txs))})
@@ -316,8 +318,10 @@ func (c *cluster) deliver(sent envelope) {
 		}
 		answer(pong)
 	case *protocol.WantHighestSequence:
-		if g.ChainByName(sent.to) >= 0 {
-			answer(&protocol.HighestSequence{})
+		if v := c.voucher; v != nil && g.ChainByName(sent.to) == 0 {
+			answer(&protocol.HighestSequence{Ticket: m.Ticket, Sequence: v.Sequence, Basis: v.Basis, Voucher: v})
+		} else if g.ChainByName(sent.to) >= 0 {
+			answer(&protocol.HighestSequence{Ticket: m.Ticket})
 		}
 	case *protocol.Resigned:
 		if c.resignationsToLose > 0 {

@@ -34,6 +34,7 @@ func (s *Sequencer) heartbeat() {
 	report := s.windows.WithPeaks(s.now, s.offer.Measure(s.now))
 	report.Anchored = s.outbox.AnchoredHere()
 	s.chains.SendReport(s.now, report, slow)
+	s.witnesses.AskUnchecked()
 	s.streams.StreamGathered()
 	s.chains.Ping(s.now, leading, s.settlement.Height(), s.sequencers(), s.openSlot)
 	if slow || s.service != nil {

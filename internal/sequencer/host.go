@@ -50,13 +50,14 @@ type nodeHost struct {
 	*answer.Answerer
 	*history.Streamer
 	// sequencer and files are those of the latest log. An override replaces them, on the event loop.
-	sequencer *Sequencer
-	files     *storage.Files
-	checker   *intake.Checker
-	anchor    *witnesses.AnchorWriter
-	signer    answer.Signer
-	copies    framecopies.Store
-	appends   *framecopies.Sender
+	sequencer   *Sequencer
+	files       *storage.Files
+	checker     *intake.Checker
+	anchor      *witnesses.AnchorWriter
+	voucherKeys *witnesses.VoucherKeys
+	signer      answer.Signer
+	copies      framecopies.Store
+	appends     *framecopies.Sender
 	// sharing is the sequencer's last sharingLevel, for other goroutines.
 	sharing atomic.Int32
 }

@@ -37,13 +37,13 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		s.windows.LearnPeaks(s.now, m.PricePeaks)
 
 	case *protocol.WantHighestSequence:
-		s.witnesses.Testify(from)
+		s.witnesses.Testify(from, m)
 	case *protocol.HighestSequence:
-		s.witnesses.HandleAnswer(s.now, from, *m)
-	case *protocol.PassedOn:
-		s.witnesses.KeepPassedOn(from, m)
+		s.witnesses.HandleAnswer(from, m)
 	case *protocol.Testimony:
-		s.witnesses.KeepTestimony(s.now, m)
+		s.witnesses.KeepTestimony(m)
+	case *protocol.WantSeen:
+		s.host.Send(from, &protocol.Seen{Ticket: m.Ticket, Height: s.settlement.HighestSeen()})
 
 	case *protocol.Decided:
 		if from == s.Replica.Leader() {

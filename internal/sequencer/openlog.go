@@ -13,7 +13,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
 	"github.com/keelhaul/keelhaul/internal/sequencer/offer"
-	"github.com/keelhaul/keelhaul/internal/sequencer/witnesses"
 )
 
 const (
@@ -31,7 +30,7 @@ const (
 // openLog returns a sequencer on a log's files. It leaves the event loop's state alone.
 func (h *nodeHost) openLog(log epochs.Log) (*Sequencer, *storage.Files, error) {
 	s := New(h.Net, h.Name, log, rand.Uint64(), h, h.Logger)
-	s.voucherKey = witnesses.DeriveVoucherKey(h.signer.Key, h.Net.Genesis.Hash())
+	s.voucherKeys = h.voucherKeys
 	logBytes := h.Net.Tuning.LogMiB << 20
 	began := time.Now()
 	s.keeper.Stopwatch = func() time.Duration { return time.Since(began) }

@@ -102,10 +102,11 @@ func newRig(t *testing.T) *rig {
 	}
 	r.Attach(replica)
 	r.run(timing.HeartbeatInterval)
+	nothing := &protocol.HighestSequence{Ticket: r.Replica.Trust().Incarnations}
 	for _, chain := range network.Genesis.Chains {
-		r.Receive(r.now, chain.Name, &protocol.HighestSequence{})
+		r.Receive(r.now, chain.Name, nothing)
 	}
-	r.Receive(r.now, "follower", &protocol.HighestSequence{})
+	r.Receive(r.now, "follower", nothing)
 	r.Receive(r.now, "settlement", &protocol.SettlementStatus{
 		AskedMs: uint64(r.now.UnixMilli()),
 		Escrow:  new(uint256.Int),

@@ -38,6 +38,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	if h.anchor.IsLost() {
 		n.Logger.Warn("the anchor is missing or damaged, so only other nodes can tell whether this disk went back", "dir", n.AnchorDir)
 	}
+	h.voucherKeys = witnesses.OpenVoucherKeys(witnesses.DeriveVoucherKey(key, n.Net.Genesis.Hash()), n.DataDir, n.Logger)
 	log, err := epochs.LatestLog(n.DataDir, n.Logger)
 	if err != nil {
 		return err
@@ -68,8 +69,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	n.Transport.Offer(adminTransfer, h.handleAdmin)
-	waiver.Offer(n, func() string { return h.sequencer.Replica.Leader() },
-		func(node string) { h.sequencer.witnesses.Waive(node) })
+	waiver.Offer(n, func(waived []string) waiver.Answer { return h.sequencer.witnesses.Waive(h.sequencer.now, waived...) })
 	h.Streamer = history.NewStreamer(n.Transport, &h.signer)
 	defer h.KeepSignatures(n)()
 	return n.Run(ctx, h)

@@ -31,12 +31,12 @@ type Sequencer struct {
 	// Replica is the Raft replica whose state machine is the Sequencer. Attach sets it.
 	Replica *raftlog.Replica
 
-	network    *config.Network
-	log        epochs.Log
-	seed       uint64
-	host       Host
-	logger     *slog.Logger
-	voucherKey witnesses.VoucherKey
+	network     *config.Network
+	log         epochs.Log
+	seed        uint64
+	host        Host
+	logger      *slog.Logger
+	voucherKeys *witnesses.VoucherKeys
 
 	now         time.Time // the time given to the current call of Receive, Tick or Flush
 	peers       []string  // the names of the other sequencers, as of the last Tick
@@ -75,6 +75,7 @@ type Sequencer struct {
 func New(network *config.Network, name string, log epochs.Log, seed uint64, host Host, logger *slog.Logger) *Sequencer {
 	peers := slices.DeleteFunc(network.Names(config.Sequencer), func(peer string) bool { return peer == name })
 	s := &Sequencer{network: network, log: log, seed: seed, host: host, logger: logger, peers: peers}
+	s.voucherKeys = new(witnesses.VoucherKeys)
 	s.keeper = order.NewKeeper(network.Genesis, host.Check, order.Listener{FrameDecided: s.frameDecided, EntryDecided: s.entryDecided})
 	return s
 }
@@ -89,8 +90,8 @@ func (s *Sequencer) Attach(replica *raftlog.Replica) {
 	s.key = settle.NewKey(s.settlement)
 	s.chains = chains.NewMonitor(replica, s.book, network, host, s.otherSequencers, s.seed)
 	s.windows = chains.NewWindowChooser(replica, s.book, network, s.chains, s.settlement)
-	s.witnesses = witnesses.NewGuard(replica, replica.Self, s.book, s.eras, s.settlement, network, s.log.Era, &s.voucherKey,
-		s.chains.Topology, host, host.Gateways, s.otherSequencers, s.warn)
+	s.witnesses = witnesses.NewGuard(replica, s.book, s.eras, s.settlement, network, s.log.Era, s.voucherKeys,
+		s.chains.Topology, host, s.otherSequencers, s.warn)
 	s.offer = offer.NewMeter(replica, replica.Self, network)
 	s.load = load.NewMeter(network)
 
@@ -98,7 +99,7 @@ func (s *Sequencer) Attach(replica *raftlog.Replica) {
 	replica.Stamp = s.permitGiver.Stamp
 	s.announcer = order.NewAnnouncer(s.book, host, s.otherSequencers)
 	s.assistant = order.NewAssistant(s.keeper, host)
-	s.streams = deliver.NewStreams(replica, s.book, host.SendLegs, s.voucherKey.Tag)
+	s.streams = deliver.NewStreams(replica, s.book, host.SendLegs, s.voucherKeys.Own.Tag)
 	s.tracker = deliver.NewTracker(s.book, s.chains)
 	s.outbox = deliver.NewOutbox(host.Reply)
 	readers, _ := host.(history.Readers)

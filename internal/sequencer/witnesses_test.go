@@ -1,135 +1,239 @@
 package sequencer
 
 import (
-	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/sequencer/witnesses"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func (c *cluster) serves() bool {
-	return slices.ContainsFunc(c.replicas, func(r *replica) bool { return r.Serving() })
+	return slices.ContainsFunc(c.replicas, func(r *replica) bool { return !r.dead && r.Serving() })
 }
 
-// Every sequencer goes back by one promise, with its anchor, and the only chain that has its leg is silent.
-func TestRolledBackSequencersPassOverNoSilentChain(t *testing.T) {
-	for _, gateway := range []string{"runs", "has missed the heartbeats", "is silent", "has restarted"} {
-		c := newCluster(t)
-		c.propose()
-		c.run(200 * time.Millisecond)
-		anchor := c.leader().witnesses.Anchor()
-		var backups []replica
-		for _, r := range c.replicas {
-			backups = append(backups, replica{hardState: r.hardState, log: slices.Clone(r.log)})
+// problems joins what the living replicas tell the operator.
+func (c *cluster) problems() (all string) {
+	for _, r := range c.replicas {
+		if !r.dead {
+			all += r.witnesses.Problem(c.now) + "\n"
 		}
-		c.loses = func(e envelope) bool { return e.to == "gateway" && gateway == "has missed the heartbeats" }
-		c.propose()
-		if c.run(100 * time.Millisecond); len(c.promisedBlocks()) != 2 {
-			t.Fatal("the second receipt has not left")
-		}
+	}
+	return all
+}
+
+// An anchorFate says what becomes of the anchors when the sequencers restart from a backup.
+type anchorFate string
+
+const (
+	anchorsStay    anchorFate = "stay"
+	anchorsGoBack  anchorFate = "go back"
+	anchorsAreLost anchorFate = "are lost"
+)
+
+// backUp returns the function that restarts the living replicas on their present disks.
+func (c *cluster) backUp() (restore func(anchorFate)) {
+	var backups []replica
+	for _, r := range c.replicas {
+		backups = append(backups, replica{hardState: r.hardState, log: slices.Clone(r.log), anchor: r.anchor})
+	}
+	return func(anchors anchorFate) {
 		for i, r := range c.replicas {
+			if r.dead {
+				continue
+			}
 			r.hardState, r.log = backups[i].hardState, backups[i].log
+			switch anchors {
+			case anchorsGoBack:
+				r.anchor = backups[i].anchor
+			case anchorsAreLost:
+				r.anchor = storage.Anchor{IsLost: true}
+			}
 			c.start(r)
-			r.witnesses.ResumeAnchor(anchor)
 		}
-		if c.inFlight = nil; gateway == "has restarted" {
-			c.restartGateway()
-		}
-		c.loses = func(e envelope) bool { return e.to == "ferrow" || (e.to == "gateway" && gateway == "is silent") }
+		c.inFlight, c.heldLegs = nil, nil
+	}
+}
+
+// silence keeps some chains from hearing anything.
+func (c *cluster) silence(chains ...string) {
+	c.loses = func(e envelope) bool { return slices.Contains(chains, e.to) }
+}
+
+// halfOfTheChains are so many that the others are no majority. The first is the one that gets promises.
+var halfOfTheChains = []string{"ferrow", "quay", "tallis"}
+
+// loseSecondPromise returns a cluster that has given two receipts on the first chain, and a backup from between them.
+func loseSecondPromise(t *testing.T) (c *cluster, restore func(anchorFate)) {
+	c = newCluster(t)
+	c.propose()
+	c.run(200 * time.Millisecond)
+	restore = c.backUp()
+	c.propose()
+	if c.run(100 * time.Millisecond); len(c.promisedBlocks()) != 2 {
+		t.Fatal("the second receipt has not left")
+	}
+	return c, restore
+}
+
+// Every sequencer goes back by one promise, and the only chain that has its leg is silent.
+//
+// Guarantees: G4, G35.
+func TestRolledBackSequencersPassOverNoSilentChain(t *testing.T) {
+	for anchors, silent := range map[anchorFate][]string{
+		anchorsStay: {"ferrow"}, anchorsAreLost: {"ferrow"}, anchorsGoBack: halfOfTheChains,
+	} {
+		c, restore := loseSecondPromise(t)
+		restore(anchors)
+		c.silence(silent...)
 		if c.run(4 * time.Second); c.serves() {
-			t.Errorf("the gateway %s, and the second promise's number would be given again", gateway)
+			t.Errorf("the anchors %s, and the second promise's number would be given again", anchors)
 		}
 	}
 }
 
-// Guarantees: G26.
-func TestBadChainsKeepRestartedSequencersDownOnlyWithoutTheGatewaysOrAWaiver(t *testing.T) {
+// Guarantees: G4, G35.
+func TestAChainThatReturnsWithALostPromiseStopsTheSequencers(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		c, restore := loseSecondPromise(t)
+		if !isLost {
+			restore = c.backUp()
+		}
+		restore(anchorsGoBack)
+		c.silence("ferrow")
+		c.run(2 * time.Second)
+		for nonce := range uint64(3) { // The book passes the chain's sequence number.
+			c.frames = nonce
+			c.proposeOn(1, nonce)
+			c.run(50 * time.Millisecond)
+		}
+		c.silence()
+		c.run(100 * time.Millisecond)
+		if namesOverride := strings.Contains(c.problems(), "admin override (ferrow)"); c.serves() == isLost || namesOverride != isLost {
+			t.Errorf("a promise is lost: %t, a replica serves: %t, and they say %q", isLost, c.serves(), c.problems())
+		}
+	}
+}
+
+// Guarantees: G4, G35.
+func TestASequencerThatReturnsWithALostPromiseStopsTheOthers(t *testing.T) {
+	c, restore := loseSecondPromise(t)
+	c.propose() // An anchor knows that an entry is committed from its next write on.
+	c.run(100 * time.Millisecond)
+	absent := c.replicas[2]
+	absent.dead = true
+	restore(anchorsGoBack)
+	c.silence("ferrow")
+	if c.run(2 * time.Second); !c.serves() {
+		t.Fatal("the two do not serve:", c.problems())
+	}
+	c.start(absent)
+	if c.run(time.Second); c.serves() || !strings.Contains(c.problems(), "admin override (c)") {
+		t.Errorf("a replica serves: %t, and they say %q", c.serves(), c.problems())
+	}
+}
+
+// Guarantees: G22, G26.
+func TestBadChainsKeepRestartedSequencersDownOnlyIfTheyAreMostOrNoAnchorVouches(t *testing.T) {
 	for _, test := range []struct {
-		silent, lying   []string
-		anchors         int
-		restartsGateway bool
+		silent, lying []string
+		anchors       anchorFate
+		needsWaiver   bool
 	}{
-		{silent: []string{"quay", "tallis"}, anchors: 3},
-		{lying: []string{"quay"}, anchors: 3},
-		{lying: []string{"quay"}, silent: []string{"tallis"}, anchors: 3},
-		{lying: []string{"quay", "tallis"}, anchors: 3},
-		{lying: []string{"quay"}, anchors: 2},
-		{silent: []string{"quay"}, anchors: 2},
-		{silent: []string{"quay"}, anchors: 3, restartsGateway: true},
-		{lying: []string{"quay"}, anchors: 3, restartsGateway: true},
+		{silent: []string{"quay"}, anchors: anchorsStay},
+		{lying: []string{"quay"}, anchors: anchorsStay},
+		{silent: []string{"quay", "tallis"}, anchors: anchorsStay},
+		{silent: []string{"quay", "tallis", "ferrow"}, anchors: anchorsStay, needsWaiver: true},
+		{lying: []string{"quay"}, silent: []string{"tallis", "ferrow"}, anchors: anchorsStay, needsWaiver: true},
+		{silent: []string{"quay"}, anchors: anchorsAreLost, needsWaiver: true},
+		{lying: []string{"quay"}, anchors: anchorsAreLost, needsWaiver: true},
 	} {
 		c := newCluster(t)
 		c.propose()
 		c.run(100 * time.Millisecond)
-		last := c.leader().witnesses.Anchor()
-		for i, r := range c.replicas {
-			c.start(r)
-			if i < test.anchors {
-				r.witnesses.ResumeAnchor(last)
-			}
-		}
-		if c.inFlight = nil; test.restartsGateway {
-			c.restartGateway()
-		}
+		next, end := c.leader().book.NextSequence(), protocol.Basis(c.leader().Replica.Position().Last)
+		c.backUp()(test.anchors)
 		c.loses = func(e envelope) bool {
 			if answer, isAnswer := e.message.(*protocol.HighestSequence); isAnswer && slices.Contains(test.lying, e.from) {
-				answer.Sequence = last.Sequence + 1
-				answer.Basis = protocol.Basis{Term: last.Basis.Term, Index: last.Basis.Index + 1000}
+				answer.Sequence, answer.Basis = next, protocol.Basis{Term: end.Term, Index: end.Index + 1000}
 			}
 			return slices.Contains(test.silent, e.to)
 		}
-		c.run(timing.SilentChainWait + 700*time.Millisecond)
-		if test.restartsGateway {
-			if c.run(2 * time.Second); c.serves() {
-				t.Fatalf("%+v: a replica serves, although a chain may know a signed promise", test)
+		if test.needsWaiver {
+			if c.run(4 * time.Second); c.serves() || !strings.Contains(c.problems(), "keelhaul admin waive") {
+				t.Fatalf("%+v: a replica serves: %t, and they say %q", test, c.serves(), c.problems())
 			}
 			for _, r := range c.replicas {
-				r.witnesses.Waive("quay")
+				r.witnesses.Waive(c.now, "quay")
 			}
-			c.run(timing.SilentChainWait + 700*time.Millisecond)
 		}
-		if !c.serves() {
-			t.Fatalf("%+v: no replica serves", test)
+		if c.run(700 * time.Millisecond); !c.serves() {
+			t.Fatalf("%+v: no replica serves: %s", test, c.problems())
 		}
 		c.frames = 0
 		c.proposeOn(1, 0)
-		c.run(100 * time.Millisecond)
-		if next := c.leader().book.NextSequence(); next != last.Sequence+2 {
+		if c.run(100 * time.Millisecond); c.leader().book.NextSequence() != next+1 {
 			t.Errorf("%+v: a healthy chain got no promise", test)
 		}
 	}
 }
 
-func TestALyingChainKeepsNoSequencerDownAfterAPowerCut(t *testing.T) {
-	knownbug.Expect(t, 1588, func() error {
-		c := newCluster(t)
-		end := protocol.Basis(c.leader().Replica.Position().Last)
-		for _, r := range c.replicas {
-			c.start(r)
+// Guarantees: G17, G22.
+func TestAnIntactMajorityServesBesideADeadSequencerAndADeadChain(t *testing.T) {
+	for restarted := 1; restarted <= 2; restarted++ {
+		for dead := range 3 {
+			c := newCluster(t)
+			c.replicas[dead].dead = true
+			c.silence("quay")
+			c.run(time.Second)
+			for i := range restarted {
+				c.start(c.replicas[(dead+1+i)%3])
+			}
+			if c.run(time.Second); !c.serves() {
+				t.Errorf("%d have restarted beside %s, and say %q", restarted, c.replicas[dead].name, c.problems())
+			}
 		}
-		c.restartGateway()
-		c.inFlight = nil
+	}
+}
+
+func TestSequencersSayWhichSequencerTheyWaitFor(t *testing.T) {
+	c := newCluster(t)
+	c.replicas[2].dead = true
+	c.replicas[1].anchor = storage.Anchor{IsLost: true}
+	c.start(c.replicas[1])
+	c.run(5 * time.Second)
+	const want = "waits for c, because no anchor shows that b forgot nothing; start what is down, or if its machine is lost, " +
+		"run keelhaul admin replace c"
+	if c.serves() || strings.Count(c.problems(), want) != 2 {
+		t.Errorf("a replica serves: %t, and they say %q", c.serves(), c.problems())
+	}
+}
+
+// Guarantees: G35.
+func TestAnAnswerFromBeforeTheRestartClearsNoElection(t *testing.T) {
+	for _, stale := range []uint64{0, 7} {
+		c, restore := loseSecondPromise(t)
+		restore(anchorsGoBack)
 		c.loses = func(e envelope) bool {
-			if answer, isAnswer := e.message.(*protocol.HighestSequence); isAnswer && e.from == "quay" {
-				answer.Sequence, answer.Basis = 1, protocol.Basis{Term: end.Term, Index: end.Index + 1000}
+			if answer, isAnswer := e.message.(*protocol.HighestSequence); isAnswer && c.network.Genesis.ChainByName(e.from) >= 0 {
+				*answer = protocol.HighestSequence{Ticket: stale}
 			}
 			return false
 		}
-		if c.run(3 * time.Second); !c.serves() {
-			return errors.New("a report without a voucher needs the operator's waiver")
+		if c.run(3 * time.Second); c.serves() {
+			t.Errorf("answers with the ticket %d have counted", stale)
 		}
-		return nil
-	})
+	}
 }
 
-// Every sequencer goes back by one promise, with its anchor, and only one chain has that promise's leg.
+// Two sequencers go back by one promise, with their anchors. The third has made the only voucher of it, and is dead.
+//
+// Guarantees: G4, G35.
 func TestOneChainsVoucherKeepsRolledBackSequencersDownUnlessItIsForged(t *testing.T) {
 	for name, forge := range map[string]func(*protocol.Voucher){
 		"genuine":           nil,
@@ -140,51 +244,24 @@ func TestOneChainsVoucherKeepsRolledBackSequencersDownUnlessItIsForged(t *testin
 			v.Tag = new(witnesses.NewVoucherKey(common.Hash{9})).Tag(v.Sequence, v.Basis)
 		},
 	} {
-		c := newCluster(t)
-		var voucher protocol.Voucher
+		c, restore := loseSecondPromise(t)
+		c.leader().dead = true
+		if forge != nil {
+			forge(c.voucher)
+		}
 		c.loses = func(e envelope) bool {
-			if legs, isLegs := e.message.(*protocol.Legs); isLegs {
-				voucher = protocol.Voucher{Sequence: legs.Sequence, Basis: legs.Basis, Tag: legs.VoucherTag}
-			} else if answer, isAnswer := e.message.(*protocol.HighestSequence); isAnswer && e.from == "ferrow" {
-				answer.Sequence, answer.Basis = voucher.Sequence, voucher.Basis
-				answer.Voucher, answer.VoucherKey = new(voucher), common.Hash{9}
+			if answer, isAnswer := e.message.(*protocol.HighestSequence); isAnswer && e.from == "ferrow" {
+				answer.VoucherKey = common.Hash{9}
 			}
 			return false
 		}
-		leader := c.leader()
-		leader.voucherKey = witnesses.NewVoucherKey(common.Hash{1})
-		c.propose()
-		c.run(100 * time.Millisecond)
-		anchor := leader.witnesses.Anchor()
-		var backups []replica
-		for _, r := range c.replicas {
-			backups = append(backups, replica{hardState: r.hardState, log: slices.Clone(r.log)})
-		}
-		unaware := c.gateway // The receipt does not get out, so only the voucher can tell.
-		c.restartGateway()
-		c.proposeOn(0, 1)
-		c.run(100 * time.Millisecond)
-		c.gateway = unaware
-		if voucher.Sequence != anchor.Sequence+1 {
-			t.Fatalf("the chain has promise %d, and the anchor promise %d", voucher.Sequence, anchor.Sequence)
-		}
-		if forge != nil {
-			forge(&voucher)
-		}
-		for i, r := range c.replicas {
-			r.hardState, r.log = backups[i].hardState, backups[i].log
-			c.start(r)
-			r.witnesses.ResumeAnchor(anchor)
-		}
-		leader.voucherKey = witnesses.NewVoucherKey(common.Hash{1})
-		c.inFlight, c.heldLegs = nil, nil
-		c.run(timing.SilentChainWait + 2*time.Second)
-		if serves := slices.ContainsFunc(c.replicas, func(r *replica) bool { return r.Serving() }); serves != (forge != nil) {
-			t.Errorf("%s: a replica serves: %t", name, serves)
+		restore(anchorsGoBack)
+		if c.run(3 * time.Second); c.serves() != (forge != nil) {
+			t.Errorf("%s: a replica serves: %t", name, c.serves())
 		}
 		for _, r := range c.replicas {
-			if forge == nil && r.witnesses.Known() != voucher.Basis {
-				t.Errorf("%s does not believe the voucher of %s", r.name, leader.name)
+			if forge == nil && !r.dead && r.witnesses.Known() != c.voucher.Basis {
+				t.Errorf("%s does not believe the voucher", r.name)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package settlement
 import (
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/page"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -12,24 +13,34 @@ import (
 type attestor struct {
 	network  common.Hash
 	identity *config.Identity
+	blocks   blockIndex
 	last     *protocol.Attestation // Only the event loop uses it.
 }
 
 // attest returns the attestation of a block that is in the record. Each height is signed once.
 func (a *attestor) attest(status *protocol.SettlementStatus) *protocol.Attestation {
 	if a.last == nil || a.last.Height != status.Height {
-		a.last = a.attestAnew(status)
+		a.last = unsigned(status)
+		if status.Release >= genesis.Release6 { // Release 5 could not check the signature of a hash.
+			a.last.Hash, _ = a.blocks.HashOf(status.Height)
+		}
+		a.sign(a.last)
 	}
 	return a.last
 }
 
-// attestAnew is attest for any goroutine.
+// attestAnew is attest for any goroutine, and leaves out the block's hash.
 func (a *attestor) attestAnew(status *protocol.SettlementStatus) *protocol.Attestation {
+	attestation := unsigned(status)
+	a.sign(attestation)
+	return attestation
+}
+
+func unsigned(status *protocol.SettlementStatus) *protocol.Attestation {
 	attestation := &protocol.Attestation{Height: status.Height}
 	if status.Page != (page.ID{}) {
 		attestation.Page, attestation.Recorded = status.Page, status.Recorded
 	}
-	a.sign(attestation)
 	return attestation
 }
 

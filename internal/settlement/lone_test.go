@@ -38,6 +38,7 @@ func TestANewMemberThatListsOnlyItselfFoundsARecordOnlyIfAnotherNodeAgrees(t *te
 	if time.Sleep(4 * electionTimeout); hasPublished() { // The witnesses so far list three members.
 		t.Fatal("the member has made a block alone")
 	}
+	c.stopWitnesses()
 	c.testify()
 	c.until("the member has made a block", hasPublished)
 }

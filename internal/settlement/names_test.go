@@ -22,7 +22,7 @@ func TestAMovedMembersOldProcessHasNoPartInAnElection(t *testing.T) {
 	c := raftlog.Config{Members: []string{"a", "moved", "c"}, Self: "a", ElectionTimeout: time.Second, Log: slog.New(slog.DiscardHandler)}
 	log, err := raftlog.New(time.Now(), c, storage.Stored{First: 1, Next: 1}, idleHost{}, nil)
 	must(t, err)
-	e := &electorate{name: c.Self, log: log, witnesses: besideASilentOracle()}
+	e := &electorate{name: c.Self, log: log}
 	receive := func(message any) {
 		e.receive("moved", message)
 		log.Receive(time.Now(), "moved", message)
@@ -31,14 +31,15 @@ func TestAMovedMembersOldProcessHasNoPartInAnElection(t *testing.T) {
 	receive(&protocol.Raft{Incarnation: successor, Suspect: true, HoldersDigest: 1, Holders: []protocol.Holder{holder}})
 	ofEmptyDisk := &protocol.DiskReport{Incarnation: successor, IsEmpty: true}
 	receive(ofEmptyDisk)
-	e.witnesses.clear("o1") // The operator waives it.
+	log.Receive(time.Now(), "c", &protocol.Raft{Incarnation: 21, Suspect: true, HoldersDigest: 1})
+	ticket := log.Trust().Incarnations
 
 	receive(&protocol.Raft{Incarnation: old, HoldersDigest: 1})
 	receive(&protocol.DiskReport{Incarnation: old, IsIntact: true})
 	if got := e.peers[0].report; got != ofEmptyDisk {
 		t.Errorf("the vote of an empty disk counts with the report %+v", got)
 	}
-	if err := e.witnesses.check(nil, 10); err != nil {
-		t.Error("the witnesses and the waiver are forgotten:", err)
+	if now := log.Trust().Incarnations; now != ticket || now == 0 {
+		t.Errorf("the witnesses and the waiver are forgotten, since the ticket %d has become %d", ticket, now)
 	}
 }

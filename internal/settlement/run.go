@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rlp"
@@ -20,6 +21,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
+	"github.com/keelhaul/keelhaul/internal/platform/waiver"
+	"github.com/keelhaul/keelhaul/internal/platform/witness"
 	"github.com/keelhaul/keelhaul/internal/record/query"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
@@ -81,16 +84,21 @@ func Run(ctx context.Context, n *node.Node) error {
 		return errors.Join(err, store.Close())
 	}
 	member := NewMember(n.Net, n.Name, machine, log, n.Transport)
-	member.attestor = &attestor{network: n.Net.Genesis.Hash(), identity: identity}
+	member.attestor = &attestor{network: n.Net.Genesis.Hash(), identity: identity, blocks: store.Blocks()}
 	pages := openPages(n, member.attestor)
 	writer.afterStep = (&pageFeeder{record: store, pages: pages, attestor: member.attestor}).feed
 	member.needsSnapshot = pages.NeedsSnapshot
-	witnesses := newWitnesses(&n.Net.Topology, n.Net.Current, member.attestor.isGenuine)
+	witnesses := newWitnesses(log, &n.Net.Topology, n.Net.Current, member.attestor.isGenuine, store.Blocks())
 	if err := witnesses.waiveAtStart(n.Waived); err != nil {
 		return errors.Join(err, store.Close(), files.Close())
 	}
-	electorate := newElectorate(n.Name, own, witnesses, log, store, n.Transport)
-	hearOracles(n, electorate)
+	electorate := newElectorate(n.Name, own, witnesses, log, store, member)
+	waiver.Offer(n, electorate.waive)
+	n.Mux.Handle("GET "+protocol.SeenPath, witness.Listen(func(ctx context.Context, from string, seen *protocol.Seen) (uint64, error) {
+		var ticket atomic.Uint64 // The call may end before the event loop has run it.
+		err := n.PublicCall(ctx, func() { ticket.Store(electorate.hearWitness(from, *seen)) })
+		return ticket.Load(), err
+	}))
 	n.FollowTopology(func(t *config.Topology) {
 		member.sequencers = t.NamesAfter(config.Sequencer, member.sequencers)
 		witnesses.topology = t
@@ -100,7 +108,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	queries := query.ForMember(n.Net.Genesis, store)
 
 	queries.ProveWith(func(ctx context.Context) (uint64, error) { return findEnd(ctx, n, member) })
-	n.Leaving = func(time.Time) bool { return log.PrepareToStop() }
+	n.Leaving = func(time.Time) bool { return electorate.hasStopped() || log.PrepareToStop() }
 	gate := newCopyGate(time.Now(), hasLargeCopies(n.DataDir))
 	finalBlocks := func() []protocol.ChainFinality {
 		if !queries.Healthy() {
@@ -114,7 +122,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		status := queries.Status()
 		held, hasCopies := inventory()
 		status["copies"], status["cashbookPage"] = held, pages.Last().Height
-		status["leader"], status["unheard"], status["replicas"] = log.Leading(), log.Contact().Unheard, log.List()
+		status["leader"], status["unheard"], status["replicas"] = log.Leading() && !electorate.hasStopped(), log.Contact().Unheard, log.List()
 		status["slow"] = log.Slowness()
 		if status["problem"] == nil && disk.IsNearlyFull(n.DataDir) {
 			status["problem"] = "its disk is nearly full, and no promises are made while that holds for most members; " +
@@ -179,6 +187,9 @@ type actor struct {
 }
 
 func (a actor) Receive(now time.Time, from string, message any) {
+	if a.electorate.hasStopped() {
+		return
+	}
 	if want, isQuestion := message.(*protocol.WantSettlementStatus); isQuestion {
 		a.keepers(now, from, want.Progress)
 	}
@@ -187,14 +198,18 @@ func (a actor) Receive(now time.Time, from string, message any) {
 }
 
 func (a actor) Tick(now time.Time) {
+	if a.electorate.hasStopped() {
+		return
+	}
 	a.member.Tick(now)
 	a.gate.tick(now, a.member.log.Leader() != "")
 }
 
 func (a actor) Flush(now time.Time) {
-	a.electorate.flush(now)
-	a.member.Flush(now)
-	a.queries.SetReady(a.member.Ready())
+	if a.electorate.flush(now); !a.electorate.hasStopped() {
+		a.member.Flush(now)
+	}
+	a.queries.SetReady(a.member.Ready() && !a.electorate.hasStopped())
 }
 
 // offerTransfers lets other members fetch the record.

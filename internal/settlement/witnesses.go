@@ -3,84 +3,144 @@ package settlement
 import (
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
-	"strconv"
 	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/node"
-	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
-	"github.com/keelhaul/keelhaul/internal/platform/waiver"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/voting"
+	"github.com/keelhaul/keelhaul/internal/platform/witness"
 )
 
-// Members whose disks and anchors have all gone back, or are all new, cannot tell. The sequencers, chains and oracles
-// can, and say how far they have seen the record. Any one of them may be the last that knows. So a unanimous election
-// waits for each, however long, unless the operator or whoever runs a member waives it. Sequencers and oracles are the
-// operator's, and are believed. A chain is somebody else's, and must show a protocol.Attestation. One that claims a later
-// block without that counts as silent: it may lie, or its proof's certificate may have been revoked.
+// The members' witnesses are the sequencers, the chains and the oracles. Each says how far it has seen the record, and
+// package witness weighs that. The chains and the oracles have the voices. A chain proves its answer with a
+// protocol.Attestation.
 
-// An errSilent names the witnesses for which an election waits.
-type errSilent []string
+// askInterval is how often restarted members ask their witnesses.
+const askInterval = 50 * time.Millisecond
+
+// An errSilent says for which witnesses an election waits.
+type errSilent witness.Verdict
 
 func (e errSilent) Error() string {
-	return fmt.Sprintf("most members have restarted, and must learn from other nodes how far the record went; start %s, "+
-		"each with its certificate, or if no member's disk was rolled back, run keelhaul admin waive %s; without the operator's key, restart one "+
-		"member with --waive %s", strings.Join(e, ", "), strings.Join(e, " "), strings.Join(e, ","))
+	return fmt.Sprintf("most members have restarted, and must learn from other nodes how far the record went; %s; "+
+		"without the operator's key, restart one member with --waive %s", (*witness.Verdict)(&e).Remedy(), strings.Join(e.Awaited, ","))
 }
 
-func errBehind(known protocol.Witnessed, reach uint64) error {
+func errBehind(by string, reach uint64) error {
 	return fmt.Errorf("the best log ends with block %d, but later ones are known to %s, so disks were rolled back "+
-		"or have lost data; %s", reach, known.By, recoverAdvice)
+		"or have lost data; %s", reach, by, recoverAdvice)
+}
+
+// A blockIndex is what witnesses reads of the member's record.
+type blockIndex interface {
+	HashOf(height uint64) (hash common.Hash, isKnown bool)
 }
 
 // witnesses is what the other roles have told a member.
 type witnesses struct {
+	*witness.Hearing
 	topology  *config.Topology        // the newest
 	rules     func() *genesis.Genesis // with the record's list of chains
 	isGenuine func(*protocol.Attestation) bool
+	blocks    blockIndex
 
+	askedAt time.Time
 	// waivedAtStart has the nodes of --waive, until the member first has a leader. It outlasts the restarts of its peers.
 	waivedAtStart []string
-	// cleared has the nodes that were believed or waived since the last call of forget.
-	cleared []string
-	// claims has the height that each node of a chain has reported since then. It is cleared only if a log goes as far.
-	claims map[string]uint64
-	// unchecked holds, by node of a chain, its newest attestation. It is checked only if it would stop an election.
-	unchecked map[string]*protocol.Attestation
-	furthest  protocol.Witnessed // the highest block that is believed
+	// unchecked holds, by node, the oldest report that the record has not been found to fit.
+	unchecked map[string]*protocol.Seen
+	// contradiction says who is proven to know a block that is not this record's, or is nil. It is never cleared.
+	contradiction error
 }
 
-func newWitnesses(topology *config.Topology, rules func() *genesis.Genesis, isGenuine func(*protocol.Attestation) bool) *witnesses {
-	return &witnesses{
-		topology: topology, rules: rules, isGenuine: isGenuine,
-		claims: map[string]uint64{}, unchecked: map[string]*protocol.Attestation{},
+func newWitnesses(
+	log witness.Replica, topology *config.Topology, rules func() *genesis.Genesis,
+	isGenuine func(*protocol.Attestation) bool, blocks blockIndex,
+) *witnesses {
+	w := &witnesses{topology: topology, rules: rules, isGenuine: isGenuine, blocks: blocks, unchecked: map[string]*protocol.Seen{}}
+	w.Hearing = witness.NewHearing(log, w.nodes)
+	return w
+}
+
+func (w *witnesses) nodes() []witness.Node {
+	nodes := slices.Concat(
+		witness.Nodes(voting.OwnNode, w.topology.Names(config.Sequencer)...),
+		witness.Nodes(voting.Oracle, w.topology.Names(config.Oracle)...),
+	)
+	for _, chain := range w.chains() {
+		nodes = append(nodes, witness.Nodes(voting.ChainNode, w.topology.WitnessesOfChain(chain)...)...)
+	}
+	return nodes
+}
+
+// chains returns the record's running chains, and those of the topology whose addition the record may have lost.
+func (w *witnesses) chains() (names []string) {
+	g := w.rules()
+	for _, c := range g.Running {
+		names = append(names, c.Name)
+	}
+	isRecorded := func(name string) bool { return g.ChainByName(name) >= 0 }
+	return append(names, slices.DeleteFunc(w.topology.ChainNames(), isRecorded)...)
+}
+
+func (w *witnesses) isOperators(name string) bool {
+	n, _ := w.topology.Node(name)
+	return n.Role == config.Sequencer || n.Role == config.Oracle
+}
+
+// ask sends the ticket to the witnesses that take messages, if that is due.
+func (w *witnesses) ask(now time.Time, net protocol.Sender) {
+	if now.Sub(w.askedAt) < askInterval {
+		return
+	}
+	w.askedAt = now
+	for _, n := range w.nodes() {
+		if n.Kind != voting.Oracle {
+			net.Send(n.Name, &protocol.WantSeen{Ticket: w.Ticket()})
+		}
 	}
 }
 
-// hear notes a node's report, and returns whether it is that node's first. The attestation may be nil.
-func (w *witnesses) hear(name string, height uint64, attestation *protocol.Attestation) (isFirst bool) {
-	if n, _ := w.topology.Node(name); n.Role == config.Sequencer || n.Role == config.Oracle {
-		w.believe(protocol.Witnessed{Height: height, By: name})
-		return w.clear(name)
+// hear notes a node's report, and returns whether it is that node's first answer in this election.
+func (w *witnesses) hear(name string, seen protocol.Seen) (isFirst bool) {
+	if w.isOperators(name) {
+		w.Believe(name, witness.Block(seen.Height))
+	} else if a := seen.Attestation; a != nil { // A chain saves each before it acts on the block, so any later one is made up.
+		seen.Height, seen.Hash = a.Height, a.Hash
 	}
-	if attestation != nil { // A chain saves each attestation before it acts on the block, so any later block is made up.
-		w.unchecked[name], height = attestation, attestation.Height
+	if old := w.unchecked[name]; old == nil || w.Ticket() != 0 {
+		w.unchecked[name] = &seen
 	}
-	_, wasHeard := w.claims[name]
-	w.claims[name] = height
-	return !wasHeard
+	return w.Answer(name, seen.Ticket, witness.Block(seen.Height))
 }
 
-// clear ends the wait for a node, and reports whether there was one.
-func (w *witnesses) clear(name string) bool {
-	isNew := !slices.Contains(w.cleared, name)
-	if isNew {
-		w.cleared = append(w.cleared, name)
+// hearPeer notes what another member has heard of the witnesses.
+func (w *witnesses) hearPeer(report *protocol.DiskReport, ticket uint64) {
+	w.Believe(report.Witnessed.By, witness.Block(report.Witnessed.Height))
+	if ticket == w.Ticket() {
+		for _, name := range report.Cleared {
+			w.Waive(name) // The report itself objects to a log that lacks what they have seen.
+		}
 	}
-	return isNew
+}
+
+// cleared returns the witnesses that this member does without, or has heard name no later block than the given one.
+func (w *witnesses) cleared(height uint64) []string {
+	for _, name := range w.waivedAtStart {
+		w.Waive(name)
+	}
+	return w.Cleared(witness.Block(height))
+}
+
+// furthest returns the highest block that is believed.
+func (w *witnesses) furthest() protocol.Witnessed {
+	known, by := w.Known()
+	return protocol.Witnessed{Height: known.Index, By: by}
 }
 
 // waiveAtStart takes the nodes of --waive.
@@ -94,96 +154,52 @@ func (w *witnesses) waiveAtStart(names []string) error {
 	return nil
 }
 
-// forget makes the next election hear every node anew, since the record may have gone on. It ends the operator's waivers.
-func (w *witnesses) forget() {
-	w.cleared = nil
-	clear(w.claims)
+// isBelieved reports whether a report can stop the member. Outside an election, the bare word of the operator's nodes does
+// so only if the last election has passed them over. Otherwise one faulty oracle could stop a running network.
+func (w *witnesses) isBelieved(name string, seen *protocol.Seen) bool {
+	if w.isOperators(name) {
+		return w.Ticket() != 0 || w.WasPassedOver(name)
+	}
+	return seen.Attestation != nil && w.isGenuine(seen.Attestation)
 }
 
-// noteElected ends all that held for one election.
-func (w *witnesses) noteElected() {
-	w.forget()
-	w.waivedAtStart = nil
-}
-
-// notAwaited returns the nodes that this member has heard or does without, if its log ends with the given block.
-func (w *witnesses) notAwaited(reach uint64) []string {
-	names := slices.Concat(w.cleared, w.waivedAtStart)
-	for _, name := range slices.Sorted(maps.Keys(w.claims)) {
-		if w.claims[name] <= max(reach, w.furthest.Height) {
-			names = append(names, name)
-		}
-	}
-	return names
-}
-
-func (w *witnesses) believe(block protocol.Witnessed) {
-	if block.Height > w.furthest.Height {
-		w.furthest = block
-	}
-}
-
-// weighChains believes the chains that can prove a block after reach.
-func (w *witnesses) weighChains(reach uint64) {
-	for name, attestation := range w.unchecked {
-		if attestation.Height <= max(reach, w.furthest.Height) {
-			continue
-		}
-		if w.isGenuine(attestation) {
-			w.believe(protocol.Witnessed{Height: attestation.Height, By: name})
-		}
-		delete(w.unchecked, name)
-	}
-}
-
-// chains returns the record's running chains, and those of the topology whose addition the record may have lost.
-func (w *witnesses) chains() (names []string) {
-	g := w.rules()
-	for _, c := range g.Running {
-		names = append(names, c.Name)
-	}
-	isRecorded := func(name string) bool { return g.ChainByName(name) >= 0 }
-	return append(names, slices.DeleteFunc(w.topology.ChainNames(), isRecorded)...)
-}
-
-// silent returns the witnesses that neither this member nor, by their reports, the others have cleared.
-func (w *witnesses) silent(reports map[string]*protocol.DiskReport, reach uint64) []string {
-	names := slices.Concat(w.topology.Names(config.Sequencer), w.topology.Names(config.Oracle))
-	for _, chain := range w.chains() {
-		names = append(names, w.topology.WitnessesOfChain(chain)...)
-	}
-	cleared := w.notAwaited(reach)
-	for _, report := range reports {
-		cleared = append(cleared, report.Cleared...)
-	}
-	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(cleared, name) })
-}
-
-// check returns why a log that ends with the given block may not win a unanimous election, or nil.
-func (w *witnesses) check(reports map[string]*protocol.DiskReport, reach uint64) error {
-	if w.weighChains(reach); w.furthest.Height > reach {
-		return errBehind(w.furthest, reach)
-	}
-	if silent := w.silent(reports, reach); len(silent) > 0 {
-		return errSilent(silent)
-	}
-	return nil
-}
-
-// hearOracles passes the oracles' reports to the electorate. Anyone may run an oracle, so only one with a certificate
-// is heard. It also passes on the operator's waivers.
-func hearOracles(n *node.Node, e *electorate) {
-	waiver.Offer(n, e.log.Leader, func(name string) { e.witnesses.clear(name) })
-	n.Mux.HandleFunc("GET "+protocol.SeenPath, func(w http.ResponseWriter, r *http.Request) {
-		caller := ratelimit.CallingNode(r.Context())
-		height, err := strconv.ParseUint(r.URL.Query().Get("height"), 10, 64)
+// compare checks the reports against a record that ends with the given block, and returns those that go beyond it. In an
+// election it believes the chains that can prove such a block.
+func (w *witnesses) compare(height uint64) (beyond map[string]*protocol.Seen) {
+	for _, name := range slices.Sorted(maps.Keys(w.unchecked)) {
+		seen := w.unchecked[name]
+		hash, isKnown := w.blocks.HashOf(seen.Height)
 		switch {
-		case caller.Role != config.Oracle:
-			w.WriteHeader(http.StatusForbidden)
-		case err != nil:
-			w.WriteHeader(http.StatusBadRequest)
-		case n.PublicCall(r.Context(), func() { e.hearWitness(caller.Name, height, nil) }) != nil:
-			w.WriteHeader(http.StatusServiceUnavailable)
+		case isKnown && seen.Hash != (common.Hash{}) && seen.Hash != hash && w.isBelieved(name, seen):
+			w.contradiction = fmt.Errorf("%s knows another block %d, so two different records exist; %s", name, seen.Height, recoverAdvice)
+		case seen.Height <= height:
+			w.NoteChecked(name)
+			delete(w.unchecked, name)
+		case w.Ticket() != 0 && seen.Height > w.furthest().Height && w.isBelieved(name, seen):
+			w.Believe(name, witness.Block(seen.Height))
 		}
-	})
+	}
+	return maps.Clone(w.unchecked)
+}
+
+// checkEnd is given some reports, and a block that the record had not passed when they had all come.
+func (w *witnesses) checkEnd(reports map[string]*protocol.Seen, end uint64) {
+	for _, name := range slices.Sorted(maps.Keys(reports)) {
+		if seen := reports[name]; seen.Height > end && w.isBelieved(name, seen) {
+			w.contradiction = errBehind(name, end)
+		} else if seen.Height > end && w.unchecked[name] == seen {
+			delete(w.unchecked, name)
+		}
+	}
+}
+
+// judge says whether a log that ends with the given block may be elected. The error is nil if the witnesses agree.
+func (w *witnesses) judge(reach uint64, isNew bool) (witness.Verdict, error) {
+	verdict := w.Judge(witness.Block(reach), isNew)
+	if verdict.Objector != "" {
+		return verdict, errBehind(verdict.Objector, reach)
+	} else if !verdict.Agrees() {
+		return verdict, errSilent(verdict)
+	}
+	return verdict, nil
 }

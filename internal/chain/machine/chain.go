@@ -143,6 +143,9 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 		c.finality.noteRelay(now, from, m.Status)
 		c.onSettlementStatus(now, from, m.Status)
 		return
+	case *protocol.WantSeen:
+		c.net.Send(from, &protocol.Seen{Ticket: m.Ticket, Height: c.finality.seen(), Attestation: c.finality.attestation})
+		return
 	case *protocol.WantHeads:
 		c.sendHeads(from, m)
 		return
@@ -165,7 +168,9 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 		c.skipped = max(c.skipped, m.Skipped)
 		c.onPing(now, sender, m)
 	case *protocol.WantHighestSequence:
-		c.net.Send(from, c.Testify())
+		answer := c.Testify()
+		answer.Ticket = m.Ticket
+		c.net.Send(from, answer)
 	case *protocol.WantAccounts:
 		c.sendAccounts(from, m)
 	case *protocol.Legs:

@@ -86,13 +86,16 @@ func (c *Chain) requestSettlementStatus(now time.Time) {
 	withProof := c.proofWanted.Swap(false) || c.needsProofToSeal()
 	want := &protocol.WantSettlementStatus{
 		ViaFollowers: !f.hearsLeader(now), SentMs: uint64(now.UnixMilli()), WithProof: withProof,
-		Seen: max(f.height, f.heightOnDisk), Attestation: f.attestation, Progress: c.progressForMembers(), KeepsPages: true,
+		Seen: f.seen(), Attestation: f.attestation, Progress: c.progressForMembers(), KeepsPages: true,
 	}
 	f.questions.Note(now, want)
 	for _, member := range f.members {
 		c.net.Send(member, want)
 	}
 }
+
+// seen returns the highest settlement block that the chain knows of.
+func (f *finality) seen() uint64 { return max(f.height, f.heightOnDisk) }
 
 // hearsLeader reports whether the chain's own link to settlement's leader works, and does not lag.
 func (f *finality) hearsLeader(now time.Time) bool {

@@ -20,16 +20,22 @@ type Attestation struct {
 	// then. Both are zero before release 6.
 	Page     page.ID          `pb:"4" rlp:"optional"`
 	Recorded promise.Sequence `pb:"5" rlp:"optional"`
+	// Hash is that of the block at Height. It is zero before release 6, and on a page of the cashbook.
+	Hash common.Hash `pb:"460" rlp:"optional"`
 }
 
 // Text returns what the member signs, for the network with that genesis hash.
 func (a *Attestation) Text(network common.Hash) []byte {
 	text := binary.BigEndian.AppendUint64(slices.Concat([]byte("Keelhaul record height\x00"), network[:]), a.Height)
-	if a.Page == (page.ID{}) && a.Recorded == 0 {
+	if a.Page == (page.ID{}) && a.Recorded == 0 && a.Hash == (common.Hash{}) {
 		return text
 	}
 	text = binary.BigEndian.AppendUint64(append(text, a.Page.Hash[:]...), a.Page.Height)
-	return binary.BigEndian.AppendUint64(text, uint64(a.Recorded))
+	text = binary.BigEndian.AppendUint64(text, uint64(a.Recorded))
+	if a.Hash == (common.Hash{}) {
+		return text
+	}
+	return append(text, a.Hash[:]...)
 }
 
 // CashbookPages names the transfer in which a member sends a chain's node, or another member, pages of the cashbook, each with
@@ -43,5 +49,5 @@ type WantPages struct {
 	Through uint64 `pb:"2"`
 }
 
-// SeenPath is where an oracle tells a member how far it has the record, with GET SeenPath?height=N over mutual TLS.
+// SeenPath is where a node that takes no messages gives a member a Seen, over mutual TLS. Package witness has the call.
 const SeenPath = "/seen"

@@ -88,7 +88,7 @@ type Held struct {
 type EraRequest struct {
 	// Reached is the era of the sender's term. Whatever settlement issues lies beyond it.
 	Reached Era `pb:"1"`
-	// Ticket, unless it is 0, asks for an era for a unanimous election. It stands for the incarnations of all voters.
+	// Ticket, unless it is 0, asks for an era for an election among restarted replicas. It stands for their incarnations.
 	Ticket   uint64         `pb:"2"`
 	Held     Held           `pb:"3"` // replaces an earlier one
 	Override *OverrideOrder `rlp:"nil" pb:"4"`

@@ -45,8 +45,11 @@ type DiskReport struct {
 	SeesFork    bool        `pb:"8"` // its record differs from that of another member
 	// Witnessed passes on what the member's witnesses know, since a witness may not reach every member.
 	Witnessed Witnessed `pb:"40"`
-	// Cleared names the witnesses that the member has heard for this election, or that the operator has waived.
+	// Cleared names the witnesses that are waived, or have answered Ticket with no later block than Highest or Witnessed.
 	Cleared []string `pb:"164"`
+	Ticket  uint64   `pb:"460"` // as in WantSeen
+	// StoppedBy names a member for which the sender has stopped, because it has another history.
+	StoppedBy string `pb:"461"`
 }
 
 // Witnessed names a block of the record that a node of another role is believed to have seen.

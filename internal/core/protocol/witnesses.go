@@ -9,14 +9,14 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// witnessesRoutes lists the messages that tell the sequencers whether their log lacks promises, and what lost
+// witnessesRoutes lists the messages that tell restarted replicas whether their log lacks something, and what lost
 // promises have done to the accounts.
 var witnessesRoutes = []Route{
 	{21, WantHighestSequence{}, sequencer, slices.Concat(chain, sequencer)},
 	{22, HighestSequence{}, slices.Concat(chain, sequencer), sequencer},
 	{23, Testimony{}, sequencer, sequencer},
-	{230, WantPassedOn{}, sequencer, gateway},
-	{231, PassedOn{}, gateway, sequencer},
+	{460, WantSeen{}, settlement, slices.Concat(chain, sequencer)},
+	{461, Seen{}, slices.Concat(chain, sequencer), settlement},
 	{50, WantAccounts{}, sequencer, chain},
 	{51, Accounts{}, chain, sequencer},
 }
@@ -49,9 +49,13 @@ type Testimony struct {
 	OfStandby       bool `pb:"40"`
 }
 
-// WantHighestSequence asks a chain or a sequencer for a HighestSequence. Sequencers that may all have lost promises send
-// it before they elect a leader. Unlike a Ping, it is answered at once, even by a chain that is not ready.
-type WantHighestSequence struct{}
+// WantHighestSequence asks a chain or a sequencer for a HighestSequence. Restarted sequencers send it before they elect a
+// leader, and to each node that they have yet to check. Unlike a Ping, it is answered at once, even by a chain that is not ready.
+type WantHighestSequence struct {
+	Ticket uint64 `pb:"460"` // as in EraRequest, or 0 outside an election
+	// VoucherKey is the asker's. Only a sequencer gets it.
+	VoucherKey common.Hash `pb:"461"`
+}
 
 // HighestSequence says how far the promises go that a witness has received.
 type HighestSequence struct {
@@ -60,23 +64,22 @@ type HighestSequence struct {
 	// Voucher is the latest that a chain has. VoucherKey is the key of a sequencer's vouchers, which no chain may learn.
 	Voucher    *Voucher    `pb:"65"`
 	VoucherKey common.Hash `pb:"66"`
+	Ticket     uint64      `pb:"460"` // that of the question
 }
 
-// WantPassedOn asks a gateway for a PassedOn, whenever the chains are sent a WantHighestSequence.
-type WantPassedOn struct {
-	Ticket uint64 `pb:"1"` // as in EraRequest
-	// LogEnd is that of the asker. The answer leaves out the Sequencers whose logs went further.
-	LogEnd Basis `pb:"235"`
+// WantSeen asks a chain or a sequencer for a Seen. Restarted members send it before they elect a leader.
+type WantSeen struct {
+	Ticket uint64 `pb:"1"` // stands for the incarnations of the voters
 }
 
-// PassedOn says how far the signatures go that a gateway has passed on to clients.
-type PassedOn struct {
-	Ticket uint64 `pb:"1"` // that of the question
-	// Basis covers every promise that the gateway has passed on, and all that the logs of Sequencers held at its start.
-	Basis      Basis    `pb:"2"`
-	Sequencers []string `pb:"3"`
-	// Unsettled names the sequencers from whose earlier processes a promise may still be on its way to the gateway.
-	Unsettled []string `pb:"210"`
+// Seen says how far a witness has seen the record.
+type Seen struct {
+	Ticket uint64 `pb:"1"` // that of the question, or 0
+	Height uint64 `pb:"2"`
+	// Hash is that of the block, if the witness is an oracle and knows it.
+	Hash common.Hash `pb:"3"`
+	// Attestation is the newest that a chain has.
+	Attestation *Attestation `pb:"4"`
 }
 
 // A Voucher proves that a sequencer has sent a chain legs with that Sequence and Basis. Only sequencers can make or

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,25 +17,32 @@ import (
 const waiverWait = 20 * time.Second
 
 // Waive lets restarted members and sequencers elect their leaders without some witnesses. It returns once settlement
-// has a leader, and so have the sequencers, unless one of them is waived: they cannot do without each other.
-func (o *Operator) Waive(ctx context.Context, witnesses ...string) error {
-	needsSequencers := true
+// has a leader, and so have the sequencers, unless only the members have waited and a sequencer is waived. It reports whether
+// any election has waited for one of the witnesses, and fails as soon as the replicas wait only for something else.
+func (o *Operator) Waive(ctx context.Context, witnesses ...string) (wasAwaited bool, err error) {
+	waivesSequencer := false
 	for _, name := range witnesses {
 		n, _ := o.network.Node(name)
 		isWitness := slices.Contains([]config.Role{config.Sequencer, config.ChainRole, config.Oracle}, n.Role)
 		if !isWitness && !slices.Contains(o.UnlistedChains(ctx), name) {
-			return fmt.Errorf("there is no sequencer, chain or oracle %q; keelhaul status names the nodes that are awaited", name)
+			return false, fmt.Errorf("there is no sequencer, chain or oracle %q; keelhaul status names the nodes that are awaited", name)
 		}
-		needsSequencers = needsSequencers && n.Role != config.Sequencer
+		waivesSequencer = waivesSequencer || n.Role == config.Sequencer
 	}
 	leave := waiver.Waiver{Witnesses: witnesses}
 	for deadline := time.Now().Add(waiverWait); ; time.Sleep(pollInterval) {
-		err := o.sendWaiver(ctx, leave, config.Settlement)
-		if ofSequencers := o.sendWaiver(ctx, leave, config.Sequencer); err == nil && needsSequencers {
-			err = ofSequencers
+		members, sequencers := o.sendWaiver(ctx, leave, config.Settlement), o.sendWaiver(ctx, leave, config.Sequencer)
+		wasAwaited = wasAwaited || members.wasAwaited || sequencers.wasAwaited
+		waiting := members
+		if members.err == nil && !(waivesSequencer && wasAwaited) {
+			waiting = sequencers
 		}
-		if err == nil || ctx.Err() != nil || time.Now().After(deadline) {
-			return err
+		switch {
+		case waiting.err != nil && waiting.problem != "" && !wasAwaited:
+			return false, fmt.Errorf("no election waits for %s as a witness, so a waiver changes nothing; %s",
+				strings.Join(witnesses, " or "), waiting.problem)
+		case waiting.err == nil || ctx.Err() != nil || time.Now().After(deadline):
+			return wasAwaited, waiting.err
 		}
 	}
 }
@@ -53,23 +61,37 @@ func (o *Operator) UnlistedChains(ctx context.Context) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(answers...))))
 }
 
-// sendWaiver sends a waiver to all replicas of a role, and returns an error unless most of them have a leader.
-func (o *Operator) sendWaiver(ctx context.Context, leave waiver.Waiver, role config.Role) error {
+// A waiverOutcome sums up what the replicas of one role have answered to a waiver.
+type waiverOutcome struct {
+	err        error  // nil if most of them have a leader
+	wasAwaited bool   // some election has waited for a waived witness
+	problem    string // why some replica has long had no leader, or empty
+}
+
+// sendWaiver sends a waiver to all replicas of a role.
+func (o *Operator) sendWaiver(ctx context.Context, leave waiver.Waiver, role config.Role) (outcome waiverOutcome) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	names := o.network.Names(role)
-	failures := make([]error, len(names))
+	answers, failures := make([]waiver.Answer, len(names)), make([]error, len(names))
 	var requests sync.WaitGroup
 	for i, name := range names {
-		requests.Go(func() {
-			var hasLeader bool
-			if hasLeader, failures[i] = leave.Send(ctx, o.transport, name); failures[i] == nil && !hasLeader {
-				failures[i] = fmt.Errorf("%s has the waiver, but still no leader; keelhaul status says why", name)
-			}
-		})
+		requests.Go(func() { answers[i], failures[i] = leave.Send(ctx, o.transport, name) })
 	}
 	requests.Wait()
-	return unlessMostSucceed(failures)
+	for i, answer := range answers {
+		if failures[i] != nil || answer.HasLeader {
+			continue
+		}
+		failures[i] = fmt.Errorf("%s has the waiver, but still no leader; keelhaul status says why", names[i])
+		isWaived := func(name string) bool { return slices.Contains(leave.Witnesses, name) }
+		outcome.wasAwaited = outcome.wasAwaited || slices.ContainsFunc(answer.Awaited, isWaived)
+		if answer.Problem != "" {
+			outcome.problem = names[i] + ": " + answer.Problem
+		}
+	}
+	outcome.err = unlessMostSucceed(failures)
+	return outcome
 }
 
 // unlessMostSucceed joins the replicas' results, unless most are nil.

@@ -10,8 +10,8 @@ import (
 
 // The sequencers' disks may all go back, and settlement's log does not. So the sequencers keep three things there:
 //
-//   - The counter of eras. The winner of a unanimous election takes a term of an era that was issued for the present
-//     incarnations of all replicas. No lost disk can have used that term, so Raft tells any two histories apart.
+//   - The counter of eras. If too few replicas are trusted, the winner takes a term of an era that was issued for the
+//     present incarnations of its voters. No lost disk can have used that term, so Raft tells any two histories apart.
 //   - The last override; see override.go.
 //   - The last entry with a decision that no statement shows, and the paused chains. Such a decision is made known only
 //     once settlement holds the entry, and from then on no log that lacks the entry is elected.
@@ -32,6 +32,10 @@ type View struct {
 
 	known protocol.Eras  // the latest of any status
 	basis protocol.Basis // the latest that settlement has for a statement or in known.Held
+	// issued is the last era that was issued for this replica's ticket, issuedFor. Settlement keeps only the last ticket, and
+	// a replica that hears other voters has another.
+	issued    protocol.Era
+	issuedFor uint64
 }
 
 // NewView returns the view of a replica that has yet to hear settlement.
@@ -51,19 +55,24 @@ func (v *View) Basis() protocol.Basis { return v.basis }
 func (v *View) Hear(status *protocol.SettlementStatus) (hasNews bool) {
 	before := v.known
 	v.known = before.Merge(status.Eras)
+	for _, eras := range []*protocol.Eras{&status.Eras, &v.known} {
+		if eras.Ticket != 0 && eras.Ticket == v.replica.Trust().Incarnations && eras.Last >= v.issued {
+			v.issued, v.issuedFor = eras.Last, eras.Ticket
+		}
+	}
 	v.basis = v.basis.Max(status.Basis).Max(v.known.Held.Basis)
 	return v.known.Last != before.Last || v.known.Held.Basis != before.Held.Basis
 }
 
-// NeedsUnanimity reports whether there is no leader, and only a unanimous election can yield one.
-func (v *View) NeedsUnanimity() bool {
+// needsEra reports whether there is no leader, and the trusted replicas are too few to elect one.
+func (v *View) needsEra() bool {
 	return v.replica.Leader() == "" && v.replica.Trust().TooFewTrusted
 }
 
-// IssuedEra returns the era in which the present incarnations of the replicas may hold a unanimous election.
+// IssuedEra returns the era in which the present incarnations of the voters may hold an election.
 func (v *View) IssuedEra() (era protocol.Era, isIssued bool) {
-	isForThem := v.known.Ticket != 0 && v.known.Ticket == v.replica.Trust().Incarnations
-	return v.known.Last, isForThem && v.known.Last >= protocol.EraOf(v.replica.Term())
+	isForThem := v.issuedFor != 0 && v.issuedFor == v.replica.Trust().Incarnations
+	return v.issued, isForThem && v.issued >= protocol.EraOf(v.replica.Term())
 }
 
 // Holds reports whether settlement is known to hold an entry of this log, or a later one.
@@ -75,7 +84,7 @@ func (v *View) Reached() protocol.Era { return max(v.known.Last, protocol.EraOf(
 // Request returns what settlement has yet to do for this replica, or nil.
 func (v *View) Request() *protocol.EraRequest {
 	var ticket uint64
-	if _, isIssued := v.IssuedEra(); !isIssued && v.NeedsUnanimity() {
+	if _, isIssued := v.IssuedEra(); !isIssued && v.needsEra() {
 		ticket = v.replica.Trust().Incarnations
 	}
 	basis := v.book.RefusalBasis()

@@ -53,9 +53,9 @@ func (v *View) knownExtent() extent {
 	return known
 }
 
-// highestSeen returns the highest settlement block that this replica knows of. After a start the book is at its
+// HighestSeen returns the highest settlement block that this replica knows of. After a start the book is at its
 // checkpoint, so the rest of the log counts too. A status there is true even if its entry was never committed.
-func (v *View) highestSeen() uint64 {
+func (v *View) HighestSeen() uint64 {
 	if v.heightInLog == nil {
 		v.heightInLog = new(uint64)
 		for _, data := range v.replica.Unapplied() {

@@ -90,7 +90,7 @@ func (v *View) AskIfDue(now time.Time) {
 func (v *View) Ask(now time.Time, request *protocol.EraRequest) {
 	want := &protocol.WantSettlementStatus{
 		Eras:         request,
-		Seen:         v.highestSeen(),
+		Seen:         v.HighestSeen(),
 		ViaFollowers: now.Sub(v.directStatusAt) >= protocol.RelayAfter,
 		SentMs:       uint64(now.UnixMilli()),
 		WithProof:    v.rollback.known != nil,

@@ -16,8 +16,8 @@ import (
 
 // A VoucherKey makes and checks the tags of one sequencer's protocol.Vouchers. A zero secret makes none.
 //
-// A tag is a MAC, because a signature for each message of legs would cost a hundred times as much. No key need be shared
-// beforehand: vouchers matter only to an election for which every sequencer testifies, and each then sends its key.
+// A tag is a MAC, because a signature for each message of legs would cost a hundred times as much. So the sequencers tell
+// each other their keys, and store them, since a voucher's maker may be absent when it matters.
 type VoucherKey struct {
 	secret common.Hash
 	mac    hash.Hash

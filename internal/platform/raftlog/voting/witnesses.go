@@ -44,13 +44,15 @@ func VoicesNeeded(chains, oracles int) int {
 
 // mostAgree reports whether no witness objects, and enough voices agree.
 func mostAgree(witnesses []Witness) bool {
+	return !slices.ContainsFunc(witnesses, Witness.objects) && VoicesLacking(witnesses) == 0
+}
+
+// VoicesLacking returns how many more voices must agree.
+func VoicesLacking(witnesses []Witness) int {
 	var voices [ChainNode + 1]int
 	agreeing := 0
 	for i, w := range witnesses {
 		sharesVoice := func(other Witness) bool { return other.Kind == w.Kind && other.Voice == w.Voice }
-		if w.objects() {
-			return false
-		}
 		if w.Kind == OwnNode || slices.ContainsFunc(witnesses[:i], sharesVoice) {
 			continue
 		}
@@ -59,7 +61,7 @@ func mostAgree(witnesses []Witness) bool {
 			agreeing++
 		}
 	}
-	return agreeing >= VoicesNeeded(voices[ChainNode], voices[Oracle])
+	return max(0, VoicesNeeded(voices[ChainNode], voices[Oracle])-agreeing)
 }
 
 func allAgree(witnesses []Witness) bool {

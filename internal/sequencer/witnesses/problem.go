@@ -1,0 +1,63 @@
+package witnesses
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
+)
+
+// These are the reasons for which a replica does not serve.
+const (
+	LaterPromiseWarning     = "others know a later promise; if no other sequencer leads, restore the newest disk or use keelhaul admin override"
+	otherHistoryWarning     = "others know a later promise, of a history that the sequencers have lost; use keelhaul admin override"
+	silentWitnessWarning    = "a node that may know a later promise does not answer, or cannot prove what it says"
+	silentSettlementWarning = "waits for settlement, which has no leader or is out of reach; see what its members report"
+	missingVoterWarning     = "the best log has a voter that network.toml lacks; restore the newest disk or that entry, or use keelhaul admin override"
+)
+
+func (w *Guard) warnOfProblem(now time.Time) {
+	if problem := w.Problem(now); problem != "" {
+		w.warn("not serving: " + problem)
+	}
+}
+
+// Problem says why this replica does not serve, whom it waits for, and what ends the wait. It is empty if the replica has
+// no such problem, or has not had it for long.
+func (w *Guard) Problem(now time.Time) string {
+	trust := w.replica.Trust()
+	switch {
+	case trust.Watermark == lostHistory:
+		return otherHistoryWarning + naming(w.objector)
+	case now.Sub(w.lackedAt) <= timing.HeartbeatInterval:
+		return LaterPromiseWarning
+	case !w.hearing.IsStuck(now):
+		return ""
+	case trust.MissingVoter != "":
+		return missingVoterWarning + naming(trust.MissingVoter)
+	case trust.Incarnations == 0 || w.hearing.Ticket() == 0:
+		return w.hearing.AwaitedVoters()
+	}
+	verdict := w.judge()
+	// Only the replica with the best log speaks of what it lacks, because the others may well lack promises.
+	if objector := cmp.Or(verdict.Objector, trust.HeldByAnchor); objector != "" {
+		if now.Sub(w.hadVotesAt) > timing.WarningInterval {
+			return ""
+		}
+		return LaterPromiseWarning + naming(objector)
+	}
+	if _, isIssued := w.eras.IssuedEra(); !isIssued {
+		return silentSettlementWarning
+	}
+	if len(verdict.Awaited) > 0 {
+		return silentWitnessWarning + "; " + verdict.Remedy()
+	}
+	return ""
+}
+
+func naming(node string) string {
+	if node == "" {
+		return ""
+	}
+	return " (" + node + ")"
+}
