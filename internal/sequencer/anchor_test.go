@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 	"github.com/keelhaul/keelhaul/internal/sequencer/witnesses"
@@ -39,19 +40,49 @@ func TestAnyOneAnchorKeepsSequencersDownWhoseDisksAllWentBack(t *testing.T) {
 	}
 }
 
+// The leader's disk stalls. A follower of release 5 acknowledges without an anchor, and its envelopes count no writes of one.
+//
+// Guarantees: G35.
 func TestNoReceiptLeavesBeforeSomeAnchorHasItsPromise(t *testing.T) {
-	for first := range 3 {
-		c := newCluster(t)
-		for _, r := range c.replicas {
-			r.anchorStalls = true
+	for _, areFollowersOld := range []bool{false, true} {
+		c, _ := newOldCluster(t, genesis.Release5)
+		leader := c.leader()
+		c.loses = func(e envelope) bool {
+			if m, isRaft := e.message.(*protocol.Raft); isRaft && areFollowersOld && e.from != leader.name {
+				m.Writes = 0
+			}
+			return false
 		}
+		c.run(timing.SlowHeartbeatInterval)
+		leader.slow = true
 		c.propose()
-		if c.run(time.Second); len(c.replies) > 0 {
-			t.Fatal("a receipt has left, which a rollback of all data directories would undo unnoticed")
+		if c.run(40 * time.Millisecond); (len(c.replies) == 0) != areFollowersOld {
+			t.Errorf("the followers are of release 5: %t, and %d receipts have left", areFollowersOld, len(c.replies))
 		}
-		c.replicas[first].anchorStalls = false
+		leader.slow = false
 		if c.run(2 * timing.HeartbeatInterval); len(c.promisedBlocks()) != 1 {
-			t.Errorf("the anchor of %s has released no receipt", c.replicas[first].name)
+			t.Error("the leader's anchor has released no receipt")
+		}
+	}
+}
+
+// The sequencers go back to before their upgrade, when their logs had no anchors, and the chains forget too.
+//
+// Guarantees: G35.
+func TestTheAnchorOfRelease5IsAWitness(t *testing.T) {
+	for _, goesBack := range []bool{false, true} {
+		c, _ := newOldCluster(t, genesis.Release5)
+		restore := c.backUp()
+		c.propose()
+		if c.run(100 * time.Millisecond); !goesBack {
+			restore = c.backUp()
+		}
+		written := c.leader().witnesses.ForOldAnchor()
+		restore(anchorsAreLost)
+		c.replicas[1].witnesses.Remember(written)
+		c.voucher, c.eras.Held = nil, protocol.Held{}
+		if c.run(2 * time.Second); c.serves() == goesBack {
+			t.Errorf("the disks went back: %t, and a replica serves: %t", goesBack, c.serves())
 		}
 	}
 }

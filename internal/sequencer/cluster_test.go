@@ -90,9 +90,6 @@ type replica struct {
 	proposedAt   time.Time
 	readers      testReaders
 
-	anchorStalls bool
-	anchored     promise.Sequence
-
 	hardState storage.HardState // as last written
 	anchor    storage.Anchor    // as last written
 	keys      *witnesses.VoucherKeys
@@ -124,13 +121,6 @@ func (r *replica) Write(w storage.Write) {
 	if len(w.Entries) > 0 {
 		r.log = append(r.log[:w.Entries[0].GetIndex()-1], w.Entries...)
 	}
-}
-
-func (r *replica) Anchor(last protocol.HighestSequence, _ bool) promise.Sequence {
-	if !r.anchorStalls {
-		r.anchored = last.Sequence
-	}
-	return r.anchored
 }
 
 func (r *replica) Fail(err error)   { r.failure = err }

@@ -32,8 +32,8 @@
 //   - A promise is called delivered only once its chains have its legs on disk, or have sealed their blocks (G22).
 //   - The frames of a gateway's session enter the log in order and without gaps (G12).
 //   - A frame gets its own decisions. The leader checks that, and crashes rather than sign a mismatch.
-//   - After most replicas have restarted, none leads until settlement, every anchor, and all chains or all gateways have
-//     said which promises they know, and none serves if it lacks one of them (G4, package witnesses).
+//   - After most replicas have restarted, none leads until settlement and most chains have said which promises they know,
+//     and none serves if a witness proves that it lacks one (G4, package witnesses).
 //
 // # How a promise survives a failover
 //

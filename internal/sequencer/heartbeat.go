@@ -32,7 +32,6 @@ func (s *Sequencer) heartbeat() {
 		s.announceLoad()
 	}
 	report := s.windows.WithPeaks(s.now, s.offer.Measure(s.now))
-	report.Anchored = s.outbox.AnchoredHere()
 	s.chains.SendReport(s.now, report, slow)
 	s.witnesses.AskUnchecked()
 	s.streams.StreamGathered()
@@ -92,7 +91,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		for i := range s.chains.Count() {
 			heartbeat.Slots = append(heartbeat.Slots, s.openSlot(i))
 		}
-		oldestWaiting = intake.FindOldestWaiting(s.outbox.Frames, s.service.filler.Frames, s.service.queue.Frames)
+		oldestWaiting = intake.FindOldestWaiting(s.service.filler.Frames, s.service.queue.Frames)
 	}
 	for _, gateway := range s.host.Gateways() {
 		heartbeat.OldestWaiting = oldestWaiting[gateway]

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/anchor"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
@@ -15,7 +16,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
 	"github.com/keelhaul/keelhaul/internal/sequencer/load"
 	"github.com/keelhaul/keelhaul/internal/sequencer/witnesses"
-	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A Host does the I/O of a Sequencer. No method blocks, or calls the sequencer before the method returns.
@@ -31,9 +31,6 @@ type Host interface {
 	Sign(*answer.Draft)
 	// Reply sends the Signer's answer to the draft's gateway. Each gateway's answers must leave in order.
 	Reply(*answer.Draft)
-	// Anchor has a promise written to the node's anchor, at once if isAwaited, and returns the last that is durable there.
-	// It asks for a Flush when that changes.
-	Anchor(last protocol.HighestSequence, isAwaited bool) promise.Sequence
 	// Gateways returns the names of the gateways that are connected now.
 	Gateways() []string
 	// BeginLog replaces the sequencer, which does nothing more, with a new one on an empty log.
@@ -53,7 +50,7 @@ type nodeHost struct {
 	sequencer   *Sequencer
 	files       *storage.Files
 	checker     *intake.Checker
-	anchor      *witnesses.AnchorWriter
+	oldAnchor   *anchor.File // that of release 5
 	voucherKeys *witnesses.VoucherKeys
 	signer      answer.Signer
 	copies      framecopies.Store
@@ -83,10 +80,6 @@ func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) {
 func (h *nodeHost) sharingLevel() load.Level { return load.Level(h.sharing.Load()) }
 
 func (h *nodeHost) Check(frames [][]byte) *intake.Check { return h.checker.Check(frames) }
-
-func (h *nodeHost) Anchor(last protocol.HighestSequence, isAwaited bool) promise.Sequence {
-	return h.anchor.Offer(last, isAwaited)
-}
 
 // postAnswer sends a gateway an answer. While work is shared, the gateway builds the Merkle trees.
 func (h *nodeHost) postAnswer(gateway string, m *protocol.Answer) {

@@ -161,7 +161,7 @@ func (s *Sequencer) updateServing() {
 		}
 	case Serving, Draining:
 		epochEnded := s.service.epoch != promise.Epoch(s.Replica.Term())
-		drained := state == Draining && s.book.Undecided() == 0 && s.outbox.IsEmpty()
+		drained := state == Draining && s.book.Undecided() == 0
 		if epochEnded || drained || s.witnesses.LacksPromises(s.now) {
 			s.stopServing()
 			s.sendGatewayHeartbeats()
@@ -219,7 +219,7 @@ func (s *Sequencer) PrepareToStop() bool {
 		return true
 	}
 	s.tracker.Refresh()
-	mayStop := s.Replica.PrepareToStop() && s.service == nil && s.outbox.IsEmpty() && !s.tracker.ExpectsSoon(s.now, s.lastLegs)
+	mayStop := s.Replica.PrepareToStop() && s.service == nil && !s.tracker.ExpectsSoon(s.now, s.lastLegs)
 	if s.leadership != nil {
 		return mayStop && s.leadership.proposer.LastProposed() <= s.book.Decided().Index
 	}

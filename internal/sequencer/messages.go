@@ -32,7 +32,6 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	case *protocol.ChainStatusReport:
 		s.chains.HandleReport(s.now, from, m)
 		s.offer.HandleReport(from, m)
-		s.outbox.NoteAnchoredAtPeer(m.Anchored)
 		s.noteDeliveries()
 		s.windows.LearnPeaks(s.now, m.PricePeaks)
 

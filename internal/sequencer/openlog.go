@@ -59,6 +59,7 @@ func (h *nodeHost) openLog(log epochs.Log) (*Sequencer, *storage.Files, error) {
 		return nil, files, err
 	}
 	s.Attach(replica)
+	s.witnesses.Remember(h.oldAnchor.AtStart)
 	s.SignAs(crypto.PubkeyToAddress(h.signer.Key.PublicKey))
 	return s, files, nil
 }
@@ -84,7 +85,6 @@ func (h *nodeHost) replaceLog(old *storage.Files, log epochs.Log) error {
 	s, files, err := h.openLog(log)
 	if err == nil {
 		h.Post(func(time.Time) {
-			s.witnesses.ResumeAnchor(h.anchor.Latest())
 			s.followTopology(h.sequencer.chains.Topology())
 			h.sequencer, h.files = s, files
 		})

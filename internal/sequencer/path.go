@@ -29,11 +29,8 @@ func (s *Sequencer) Flush(now time.Time) {
 	decidedBefore := s.book.Decided().Index
 
 	s.replicate()
-	s.outbox.Release() // The batches that are ready need not wait for the book.
 	s.decide()
-	s.advanceAnchor()
 	s.deliver(decidedBefore)
-	s.outbox.Release()
 
 	s.updateServing()
 	s.propose()
@@ -94,7 +91,7 @@ func (s *Sequencer) decide() {
 	}
 }
 
-// frameDecided takes each batch from package order to the outbox, as the book decides it.
+// frameDecided takes each batch from package order to its answer, as the book decides it.
 func (s *Sequencer) frameDecided(at raftlog.EntryID, frame order.LoggedFrame, decisions *admission.Decisions) {
 	if decisions.Waited != nil {
 		for _, ended := range s.sessions.TakeWaits(decisions) {
@@ -109,11 +106,11 @@ func (s *Sequencer) frameDecided(at raftlog.EntryID, frame order.LoggedFrame, de
 	}
 }
 
-// prepareAnswer has a batch signed while it waits for an anchor. The outbox then passes it to Host.Reply.
+// prepareAnswer has a batch signed and answered.
 func (s *Sequencer) prepareAnswer(batch order.Batch) {
 	draft := answer.NewDraft(batch)
-	s.outbox.Add(&draft.Frame, batch.Next, draft)
 	s.host.Sign(draft)
+	s.host.Reply(draft)
 	if awaited := batch.Submit.AwaitedChains; awaited != 0 {
 		s.streams.Hurry(awaited)
 		s.service.notifier.Await(s.now, batch.Gateway, awaited)
@@ -131,14 +128,6 @@ func (s *Sequencer) entryDecided(at raftlog.EntryID, entry *admission.Entry) {
 		s.service.filler.NoteDecided(entry)
 	}
 	s.host.Decided(at)
-}
-
-// advanceAnchor has the book's last promise written to the anchor, and notes what is durable there.
-func (s *Sequencer) advanceAnchor() {
-	if s.Replica.CaughtUp() {
-		s.witnesses.NoteLastPromise()
-		s.outbox.SetAnchoredHere(s.host.Anchor(s.witnesses.Anchor(), s.service != nil || !s.outbox.IsEmpty()))
-	}
 }
 
 // deliver sends the new legs that somebody awaits, and tells the gateways of those that have arrived. decidedBefore is

@@ -53,10 +53,6 @@ func (*recordingHost) Gateways() []string { return []string{"a", "b"} }
 
 func (*recordingHost) BeginLog(epochs.Log) {}
 
-func (*recordingHost) Anchor(last protocol.HighestSequence, _ bool) promise.Sequence {
-	return last.Sequence
-}
-
 func (*recordingHost) Proposing(raftlog.EntryID, []byte, []*intake.Check) {}
 
 func (*recordingHost) SendLegs(string, *protocol.Legs) {}

@@ -32,11 +32,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	h.checker = intake.NewChecker(n, h.sharingLevel)
 	h.Answerer = answer.NewAnswerer(n, &h.signer, h.postAnswer)
 	n.StoredSigner = n.Net.FollowSigner(n.Name, crypto.PubkeyToAddress(key.PublicKey))
-	if h.anchor, err = witnesses.OpenAnchor(disk.OS, anchor.Path(n.AnchorDir, n.Net.Genesis.Hash(), n.Name), n.DataDir); err != nil {
+	if h.oldAnchor, err = anchor.Open(disk.OS, anchor.Path(n.AnchorDir, n.Net.Genesis.Hash(), n.Name), n.DataDir); err != nil {
 		return err
-	}
-	if h.anchor.IsLost() {
-		n.Logger.Warn("the anchor is missing or damaged, so only other nodes can tell whether this disk went back", "dir", n.AnchorDir)
 	}
 	h.voucherKeys = witnesses.OpenVoucherKeys(witnesses.DeriveVoucherKey(key, n.Net.Genesis.Hash()), n.DataDir, n.Logger)
 	log, err := epochs.LatestLog(n.DataDir, n.Logger)
@@ -46,14 +43,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	if h.sequencer, h.files, err = h.openLog(log); err != nil {
 		return err
 	}
-	h.sequencer.witnesses.ResumeAnchor(h.anchor.Latest())
 	running, stop := context.WithCancel(context.WithoutCancel(ctx)) // A node that is leaving still makes promises.
 	defer stop()
-	go func() {
-		if err := h.anchor.Run(running, n.Wake); err != nil {
-			h.Fail(err)
-		}
-	}()
 	h.checker.Start(running)
 	h.Answerer.Start(running)
 	go offer.WatchProcessors(ctx, func(reading offer.Reading) {
@@ -62,7 +53,11 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Status = func() (bool, map[string]any) { return h.sequencer.status() }
 	n.Prepare = h.prepare
 	h.registerMetrics()
-	n.Leaving = func(time.Time) bool { return h.sequencer.PrepareToStop() }
+	var lastPromise anchor.Point
+	n.Leaving = func(time.Time) bool {
+		lastPromise = h.sequencer.witnesses.ForOldAnchor()
+		return h.sequencer.PrepareToStop()
+	}
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
 	h.followReplicas()
 	if err := h.supplyRelays(running); err != nil {
@@ -72,7 +67,10 @@ func Run(ctx context.Context, n *node.Node) error {
 	waiver.Offer(n, func(waived []string) waiver.Answer { return h.sequencer.witnesses.Waive(h.sequencer.now, waived...) })
 	h.Streamer = history.NewStreamer(n.Transport, &h.signer)
 	defer h.KeepSignatures(n)()
-	return n.Run(ctx, h)
+	if err := n.Run(ctx, h); err != nil {
+		return err
+	}
+	return h.oldAnchor.Advance(lastPromise)
 }
 
 // followReplicas lets the operator add and remove sequencers, and makes this one ask new members of settlement.

@@ -9,7 +9,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
-	"github.com/keelhaul/keelhaul/internal/sequencer/answer"
 	"github.com/keelhaul/keelhaul/internal/sequencer/book"
 	"github.com/keelhaul/keelhaul/internal/sequencer/chains"
 	"github.com/keelhaul/keelhaul/internal/sequencer/deliver"
@@ -56,16 +55,15 @@ type Sequencer struct {
 	load       *load.Meter           // how fast the log grows
 
 	// These parts are the path, from top to bottom. Those that only a leader has are in lifecycle.
-	sessions    intake.Sessions                // the order of each gateway's frames
-	pause       order.LoopPause                // whether what the replica knows is older than it looks
-	permitGiver *order.PermitGiver             // how far leaders may decide
-	announcer   *order.Announcer               // how far leaders have decided
-	assistant   *order.Assistant               // the work that this replica has taken from the leader
-	keeper      *order.Keeper                  // the book, and the committed entries that it has yet to decide
-	streams     *deliver.Streams               // the legs that have been sent
-	tracker     *deliver.Tracker               // the legs that have arrived
-	outbox      *deliver.Outbox[*answer.Draft] // the answers that wait for an anchor
-	publisher   *history.Publisher             // which promises may be shown to readers
+	sessions    intake.Sessions    // the order of each gateway's frames
+	pause       order.LoopPause    // whether what the replica knows is older than it looks
+	permitGiver *order.PermitGiver // how far leaders may decide
+	announcer   *order.Announcer   // how far leaders have decided
+	assistant   *order.Assistant   // the work that this replica has taken from the leader
+	keeper      *order.Keeper      // the book, and the committed entries that it has yet to decide
+	streams     *deliver.Streams   // the legs that have been sent
+	tracker     *deliver.Tracker   // the legs that have arrived
+	publisher   *history.Publisher // which promises may be shown to readers
 
 	lifecycle
 }
@@ -101,9 +99,8 @@ func (s *Sequencer) Attach(replica *raftlog.Replica) {
 	s.assistant = order.NewAssistant(s.keeper, host)
 	s.streams = deliver.NewStreams(replica, s.book, host.SendLegs, s.voucherKeys.Own.Tag)
 	s.tracker = deliver.NewTracker(s.book, s.chains)
-	s.outbox = deliver.NewOutbox(host.Reply)
 	readers, _ := host.(history.Readers)
-	s.publisher = history.NewPublisher(replica, s.book, s.tracker, s.outbox.IsAnchored, s.key, tuning, host, s.otherSequencers, readers)
+	s.publisher = history.NewPublisher(replica, s.book, s.tracker, s.key, tuning, host, s.otherSequencers, readers)
 	s.followBookChains()
 }
 

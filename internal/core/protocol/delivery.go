@@ -134,9 +134,6 @@ func (l *Legs) End() Cursor {
 // ChainStatusReport sends the other sequencers what one sequencer has received from the chains. So an acknowledgement
 // counts whichever sequencer got it.
 type ChainStatusReport struct {
-	// Anchored is the last promise that is durable in the sender's anchor.
-	Anchored promise.Sequence `pb:"164"`
-
 	Next   promise.Sequence `pb:"1"` // the sequence number that the sender's book has reached
 	Chains []ChainStatus    `pb:"2"`
 	// UsedMillicores is the processor time that the sender uses, in thousandths of a core.

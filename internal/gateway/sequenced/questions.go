@@ -121,7 +121,6 @@ func (s *sources) askAll(from string, unanswered []*question) (open []*question,
 				return err
 			}
 			silence.Reset(openTimeout)
-			s.noteBasis(found.Basis)
 			hasFailed = hasFailed || !found.IsSearched && !found.IsPruned
 			q := unanswered[0]
 			found.IsPruned = found.IsPruned || q.found.IsPruned

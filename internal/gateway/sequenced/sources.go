@@ -42,9 +42,6 @@ type Fetcher interface {
 
 // sources chooses the sequencer for each transfer. It spares the leader while any follower works.
 type sources struct {
-	// NoteBasis, if it is set, gets the basis of each message before any reader gets its promises.
-	NoteBasis func(protocol.Basis)
-
 	fetcher Fetcher
 
 	knownMu sync.Mutex
@@ -101,12 +98,6 @@ func (s *sources) NextSequence(ctx context.Context, askLeader func(context.Conte
 		return 0, errNoSource
 	}
 	return awaited.next, nil
-}
-
-func (s *sources) noteBasis(basis protocol.Basis) {
-	if s.NoteBasis != nil {
-		s.NoteBasis(basis)
-	}
 }
 
 func (s *sources) update(name string, change func(*source)) {
@@ -193,7 +184,6 @@ func (s *sources) transfer(
 			if silence.Stop(); m.IsPruned {
 				return refusal.Pruned
 			}
-			s.noteBasis(m.Basis)
 			if err := take(m); err != nil {
 				return err
 			}

@@ -58,7 +58,7 @@ func (a *Answerer) signDrafts(ctx context.Context) {
 	}
 }
 
-// Sign has a draft signed while it waits for an anchor. It never blocks.
+// Sign has a draft signed beside those that are ahead of it. It never blocks.
 func (a *Answerer) Sign(draft *Draft) {
 	draft.admittedAt = time.Now()
 	select {

@@ -9,7 +9,7 @@ import (
 // Replies beyond the bound are dropped, and the gateway sends their requests again.
 const maxQueuedReplies = 256
 
-// A queuedReply is a reply, and when the outbox released it.
+// A queuedReply is a reply, and when it was queued.
 type queuedReply struct {
 	*Draft
 	releasedAt time.Time

@@ -21,7 +21,7 @@ func newStageMetrics(n *node.Node) *stageMetrics {
 		replication: n.Latency("keelhaul_sequencer_replication_seconds", "Time from a frame's proposal to its commit."),
 		permit:      n.Latency("keelhaul_sequencer_permit_seconds", "Time from a frame's commit until it may be decided."),
 		admission:   n.Latency("keelhaul_sequencer_admission_seconds", "Time until the book has decided a permitted frame."),
-		delivery:    n.Latency("keelhaul_sequencer_delivery_seconds", "Time from a frame's admission until an anchor has its promises."),
+		delivery:    n.Latency("keelhaul_sequencer_delivery_seconds", "Time from a frame's admission until its answer is queued."),
 		signing:     n.Latency("keelhaul_sequencer_signing_seconds", "Time from a frame's delivery until its signed answer has left."),
 		requests: n.Metrics.NewCounter(prometheus.CounterOpts{
 			Name: "keelhaul_sequencer_requests_total", Help: "Requests that this replica has answered as the leader.",

@@ -47,14 +47,13 @@ type Replica interface {
 
 // A Publisher finds out on the leader which promises are released. It works only while some replica has readers.
 type Publisher struct {
-	replica    Replica
-	book       *book.View
-	tracker    *deliver.Tracker
-	isAnchored func(next promise.Sequence) bool
-	key        *settle.Key
-	tuning     *config.Tuning
-	sender     protocol.Sender
-	peers      func() []string // the names of the other sequencers
+	replica Replica
+	book    *book.View
+	tracker *deliver.Tracker
+	key     *settle.Key
+	tuning  *config.Tuning
+	sender  protocol.Sender
+	peers   func() []string // the names of the other sequencers
 
 	listener Readers // nil if the host has no readers at any time
 
@@ -70,12 +69,12 @@ type Publisher struct {
 
 // NewPublisher returns a publisher that has released nothing. listener may be nil.
 func NewPublisher(
-	replica Replica, book *book.View, tracker *deliver.Tracker, isAnchored func(next promise.Sequence) bool,
+	replica Replica, book *book.View, tracker *deliver.Tracker,
 	key *settle.Key, tuning *config.Tuning, sender protocol.Sender, peers func() []string, listener Readers,
 ) *Publisher {
 	return &Publisher{
 		replica: replica, book: book, tracker: tracker, key: key, tuning: tuning, sender: sender, peers: peers,
-		listener: listener, isAnchored: isAnchored,
+		listener: listener,
 	}
 }
 
@@ -169,7 +168,7 @@ func (r *Publisher) releaseDelivered(now time.Time) {
 	for ; len(r.pending) > 0; r.pending = r.pending[1:] {
 		oldest := &r.pending[0]
 		awaitsLegs := timing.Elapsed(oldest.since, now) <= r.tuning.LagLimit && r.tracker.ExpectsSoon(now, oldest.awaited)
-		if awaitsLegs || !r.isAnchored(oldest.through.Next) {
+		if awaitsLegs {
 			break
 		}
 		r.released = oldest.through

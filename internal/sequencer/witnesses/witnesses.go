@@ -68,7 +68,7 @@ type Guard struct {
 	// hadVotesAt is when only a doubt last kept this replica from winning, and lackedAt when LacksPromises was last true.
 	hadVotesAt, lackedAt time.Time
 
-	anchor protocol.HighestSequence // the last promise that this node has known, on any disk and in any log
+	oldAnchor protocol.HighestSequence // see migrate.go
 }
 
 // NewGuard returns the guard of a replica that has just started.
@@ -126,7 +126,7 @@ func (w *Guard) Consult(now time.Time) raftlog.Advice {
 	if w.era == 0 && w.replica.Position().Last.Index == 0 {
 		w.emptyFor = w.hearing.Ticket()
 	}
-	w.believe("this node's anchor", w.anchor.Sequence, w.anchor.Basis)
+	w.believe("this node's anchor", w.oldAnchor.Sequence, w.oldAnchor.Basis)
 	w.hearing.Believe("settlement", w.eras.Basis())
 	verdict := w.judge()
 	era, isIssued := w.eras.IssuedEra()
@@ -190,10 +190,10 @@ func (w *Guard) SilentChains() (silent admission.ChainSet) {
 	return silent
 }
 
-// Testify tells another sequencer what this one's anchor holds.
+// Testify tells another sequencer this one's key, and what it knows beside the log's anchor.
 func (w *Guard) Testify(to string, question *protocol.WantHighestSequence) {
 	w.learnKey(to, question.VoucherKey)
-	answer := w.anchor
+	answer := w.lastKnown(question)
 	answer.Ticket, answer.VoucherKey = question.Ticket, w.keys.Own.secret
 	w.sender.Send(to, &answer)
 }
@@ -243,7 +243,8 @@ func (w *Guard) hearChain(node string, answer *protocol.HighestSequence) {
 		return
 	}
 	// Numbers that an override has skipped come without a basis. If no anchor vouches for the log, the chain's word stands.
-	isUnvouched := !w.replica.Trust().HasIntactMajority && w.anchor.Sequence == 0
+	trust := w.replica.Trust()
+	isUnvouched := !trust.HasIntactMajority && trust.KnownCommit == (protocol.Basis{}) && w.oldAnchor.Sequence == 0
 	if isUnvouched && answer.Basis == (protocol.Basis{}) && !w.isIgnored(answer.Sequence, answer.Basis) {
 		w.replica.RaiseWatermark(uint64(answer.Sequence))
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
 	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
 	"github.com/keelhaul/keelhaul/internal/sequencer/offer"
-	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A sequencerNode hosts one sequencer. It implements sequencer.Host, and wraps the core as a raftlog.StateMachine.
@@ -153,8 +152,3 @@ func (s *sequencerNode) Reply(draft *answer.Draft) {
 func (s *sequencerNode) Gateways() []string { return s.Names(config.Gateway) }
 
 func (*sequencerNode) Proposing(raftlog.EntryID, []byte, []*intake.Check) {}
-
-// Anchor is part of sequencer.Host. These nodes keep no anchors, so nothing waits for one.
-func (*sequencerNode) Anchor(last protocol.HighestSequence, _ bool) promise.Sequence {
-	return last.Sequence
-}
