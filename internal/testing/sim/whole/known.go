@@ -18,7 +18,6 @@ const (
 	senderInDoubt      knownBug = 1600
 	slowNonceCheck     knownBug = 1601
 	slowAfterSettling  knownBug = 1602
-	newcomerIsAwaited  knownBug = 1850
 )
 
 // A ceiling bounds how often a known bug may show, so that a new cause cannot hide behind it.
@@ -36,7 +35,6 @@ var ceilings = map[knownBug]ceiling{
 	senderInDoubt:      {0.005, 2 * userCount},
 	slowNonceCheck:     {0.012, userCount},
 	slowAfterSettling:  {0.005, 2 * userCount},
-	newcomerIsAwaited:  {0.025, 2},
 }
 
 // mostSeeds returns how many of some seeds may show the bug. Chance alone exceeds that less than once in 10,000 runs.

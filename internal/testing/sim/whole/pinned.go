@@ -15,6 +15,8 @@ const (
 	suretyPaysForOutage   = 1508
 	chainIsCutOff         = 1576
 	etherIsMisplaced      = 1597
+	deadNodeIsAwaited     = 24
+	newcomerIsAwaited     = 1850
 	witnessesAreAwaited   = 1852
 	expiryIsInDoubt       = 1902
 	removedChainIsAwaited = 1941
@@ -29,6 +31,7 @@ var pinned = map[knownBug]script{
 	etherIsMisplaced:      {"the record forgets a penalty that was paid out", (*world).forgetAPenalty, false},
 	noCopyIsLeft:          {"a chain and all members lose their disks", (*world).loseEveryCopy, false},
 	newcomerIsAwaited:     {"the members restart before an added chain has run", (*world).restartBeforeAFirstStart, true},
+	deadNodeIsAwaited:     {"all restart but one node of each role", (*world).restartBesideDeadNodes, true},
 	removedChainIsAwaited: {"the members lose power after a chain has left", (*world).cutPowerAfterARemoval, true},
 	muteChainLeaves:       {"a chain leaves before its last blocks are final", (*world).removeAMuteChain, true},
 	resendFindsDamage:     {"the leader's old promises are damaged", (*world).damageOldPromises, true},
@@ -69,9 +72,8 @@ func (w *world) loseEveryCopy() {
 
 func (w *world) restartBeforeAFirstStart() {
 	w.order(addNewcomer(w.Genesis.SlotMs)...)
-	i := w.inject(kill, w.of(config.Settlement))
-	w.heal(i)
-	w.waiveNewcomer(i)
+	w.heal(w.inject(kill, w.of(config.Settlement)))
+	w.awaitReadyWithoutNewcomer()
 	w.startNewcomer()
 }
 

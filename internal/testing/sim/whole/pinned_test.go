@@ -95,7 +95,12 @@ func TestAFinalBlockOutlivesTheDisksOfItsChainAndOfAllMembers(t *testing.T) {
 }
 
 func TestRestartedMembersDoWithoutAChainThatHasNeverRun(t *testing.T) {
-	knownbug.Expect(t, 1850, playPinned(t, newcomerIsAwaited))
+	passPinned(t, newcomerIsAwaited, 3, "fault: kill")
+}
+
+// Guarantees: G17, G22, G26.
+func TestAnIntactMajorityRestartsWithoutOneNodeOfEachRole(t *testing.T) {
+	passPinned(t, deadNodeIsAwaited, 4, restartsBesideDeadNodes)
 }
 
 func TestRestartedMembersDoWithoutAChainThatHasLeft(t *testing.T) {

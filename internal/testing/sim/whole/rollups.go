@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -42,7 +41,7 @@ func (w *world) amidFault(arguments ...string) {
 	w.heal(i)
 	command.Wait()
 	if slices.Contains(arguments, "add-chain") {
-		w.waiveNewcomer(i)
+		w.awaitReadyWithoutNewcomer()
 	}
 	if err != nil {
 		w.of(config.Settlement).awaitReady(settleLimit)
@@ -51,27 +50,9 @@ func (w *world) amidFault(arguments ...string) {
 	}
 }
 
-// asksToWaiveNewcomer matches a line in which a replica says that it waits for the added chain.
-var asksToWaiveNewcomer = regexp.MustCompile(`admin waive.*\b` + newcomer)
-
-// waiveNewcomer gives the nodes their usual time to be ready, while an added chain has yet to start. Each group of replicas
-// that has lost its majority may ask the operator once to waive that chain, and the waiver must work.
-func (w *world) waiveNewcomer(i *incident) {
-	var unready nodes
-	hasAsked := map[config.Role]bool{}
-	await(settleLimit, func() bool {
-		unready = w.nodes.awaitReady(0)
-		for _, n := range unready {
-			if !hasAsked[n.Role] && asksToWaiveNewcomer.Match(n.output.printed.Bytes()) {
-				hasAsked[n.Role] = true
-				w.judge.violateUnless(w.hitMajority([]*incident{i}, n.Role), newcomerIsAwaited, comesBack,
-					"%s waits for %s, which has never run", n, newcomer)
-				w.order("admin", "waive", newcomer)
-			}
-		}
-		return len(unready) == 0
-	})
-	if len(unready) > 0 {
+// awaitReadyWithoutNewcomer gives the nodes their usual time to be ready, while an added chain has yet to start.
+func (w *world) awaitReadyWithoutNewcomer() {
+	if unready := w.nodes.awaitReady(settleLimit); len(unready) > 0 {
 		w.judge.violate(comesBack, "%v are not ready before the first start of %s", unready, newcomer)
 	}
 }

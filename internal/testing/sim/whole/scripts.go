@@ -147,11 +147,7 @@ func (w *world) playSingleFaults() {
 		}
 		w.rest()
 	}
-	if w.random.IntN(3) == 0 {
-		w.restartSequencersWithoutAChain()
-	} else {
-		w.failOverWithoutAFollower()
-	}
+	oneOf(w.random, w.restartSequencersWithoutAChain, w.restartBesideDeadNodes, w.failOverWithoutAFollower, w.failOverWithoutAFollower)()
 	if twins := w.of(config.ChainRole)[0].twins(); len(twins) > 1 && w.settle() {
 		w.rest()
 		w.playTwinsApart(twins)

@@ -3,6 +3,7 @@ package whole
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/chain/machine"
@@ -39,6 +40,32 @@ func (w *world) restartSequencersWithoutAChain() {
 	if _, err := w.users.obtain(w.users.all[0], chains.without(lost), givesUp); err != nil {
 		w.judge.violate(comesBack, "restarted sequencers serve no chain while %v is down: %v", lost, err)
 	}
+	w.heal(absence)
+}
+
+const restartsBesideDeadNodes = "restarts beside dead nodes"
+
+// restartBesideDeadNodes loses one node of each role for long. Then one more sequencer or member restarts, or all other nodes
+// do. They must serve the other chains with no operator (G17, G22, G26).
+func (w *world) restartBesideDeadNodes() {
+	var dead nodes
+	for _, role := range []config.Role{config.Sequencer, config.Settlement, config.Oracle, config.ChainRole} {
+		dead = append(dead, oneOf(w.random, w.of(role)...))
+	}
+	absence := w.inject(oneOf(w.random, kill, powerCut), dead)
+	time.Sleep(between(w.random, time.Millisecond, 3*time.Second))
+	rest := w.nodes.without(dead)
+	victims := oneOf(w.random, rest, rest, rest.of(config.Sequencer)[:1], rest.of(config.Settlement)[:1])
+	w.heal(w.inject(oneOf(w.random, kill, powerCut, stop), victims))
+	began := w.now()
+	givesUp := func() bool { return w.now()-began > restartLimit }
+	hasLeader := func() bool {
+		return slices.ContainsFunc(rest.of(config.Settlement), func(n *node) bool { return n.status().Leader })
+	}
+	if _, err := w.users.obtain(w.users.all[0], rest.of(config.ChainRole), givesUp); err != nil || !await(restartLimit, hasLeader) {
+		w.judge.violate(comesBack, "%v have restarted while %v are down, and do not serve: %v", victims, dead, err)
+	}
+	w.judge.counts[restartsBesideDeadNodes]++
 	w.heal(absence)
 }
 

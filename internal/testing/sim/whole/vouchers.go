@@ -4,12 +4,17 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/voting"
 )
 
-// rollBackSequencersBesideOneChain takes the sequencers back with their anchors, while only one chain, up or down, knows
-// the lost promises. They must not serve until their newer disks turn up again (G35).
+// rollBackSequencersBesideOneChain takes the sequencers back with their anchors, while only one chain knows the lost
+// promises, and all others are down. The operator waives those if that chain runs. The sequencers must not serve until their
+// newer disks turn up again (G35).
 func (w *world) rollBackSequencersBesideOneChain() {
 	sequencers, chains := w.of(config.Sequencer), w.of(config.ChainRole)
+	if voting.VoicesNeeded(len(chains), 0) == 0 {
+		return
+	}
 	witness := oneOf(w.random, chains...)
 	others := w.nodes.where(func(n *node) bool { return n.Role == config.ChainRole }).without(witness.twins())
 	absence := w.inject(kill, others)
@@ -24,7 +29,7 @@ func (w *world) rollBackSequencersBesideOneChain() {
 	}
 	goBack, newer := withAnchors("rollback with anchors", w.snapshots[len(w.snapshots)-1])
 	rollback := w.inject(goBack, sequencers)
-	if w.random.IntN(3) > 0 { // Gateways that have kept running are witnesses too.
+	if w.random.IntN(3) > 0 {
 		w.heal(w.inject(kill, w.of(config.Gateway)))
 	}
 	time.Sleep(time.Second)
@@ -33,10 +38,11 @@ func (w *world) rollBackSequencersBesideOneChain() {
 		w.heal(w.inject(kill, witness.twins()))
 	case 1:
 		defer w.heal(w.inject(kill, witness.twins()))
+		others = nil
 	}
 	w.heal(unheard)
 	w.heal(rollback)
-	if w.electWithout(others, sequencers, settleLimit+2*restartLimit) {
+	if time.Sleep(hearingTime); w.electWithout(others, sequencers, settleLimit+2*restartLimit) {
 		w.judge.violate(oneHistory, "the sequencers have elected a leader, although %s knows later promises", witness)
 	}
 	comeBack, _ := withAnchors("newer disk", newer)
