@@ -1,14 +1,13 @@
 # 24. Service waits although a majority of the sequencers is up
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** reading the journal and the documents
-- **Kind:** slow or stopped
-- **Known issue:** After restarts, service [can wait](../../docs/replication.md#when-too-few-replicas-are-trusted)
-  although a majority of the sequencers is up (G17, G22).
 - **How it showed:** Nothing is served if a second sequencer fails before a restarted one is trusted, or if a majority
   restarts and one stays away. Since the fix of bug 69, a restarted majority also waits for every chain.
 - **Cause:** A restarted replica cannot tell its own disk from an older copy of it.
-- **Fix:** The sequencers no longer wait for a chain that had halted about 25 s or more before their logs end. Their
+- **Fix:** A majority whose anchors show that it has forgotten nothing elects a leader, once most witnesses agree.
+  See [intact-majority.md](../intact-majority.md).
+- **Before that:** The sequencers no longer wait for a chain that had halted about 25 s or more before their logs end. Their
   book and settlement's status then prove that no lost entry can have opened that chain (`isClosedSinceBook`), unless
   the chain's clock went back by seconds between two entries that were in flight together. The other waits cannot go
   without giving up safety. Take sequencers A, B and C. In one history, A and B commit and sign a promise that C never
@@ -18,13 +17,9 @@
   number again. Only A can tell the two apart. Likewise, if all three go back to a copy, only the chain that got the leg
   can tell, so no other silent chain could be left out until the sequencers had anchors (bug 36).
   The override is the operator's way to go on.
-- **Cost:** Availability, as described.
-- **Test:** `TestRestartedSequencersDoNotWaitForAChainThatHaltedLongBefore`, which fails without the fix, and
-  `TestRestoredSequencersWaitForAHaltedChainThatHasReopenedSince`. `TestAMajorityServesAfterItRestartsWithoutTheThird`
-  is expected to fail. The transcript `disk_wiped.txt` plays the first history.
-- **What remains:** After most sequencers have restarted, nothing is served until every sequencer and settlement
-  are up, or the operator overrides. Service also waits if a second sequencer fails
-  before a restarted one is ready.
+- **Cost:** G35 narrows: a rollback of disks with their anchors goes unnoticed while all who know better are silent.
+- **Test:** `TestAMajorityServesAfterItRestartsWithoutTheThird`, which was expected to fail,
+  `TestAnIntactMajorityServesBesideADeadSequencerAndADeadChain` and `TestAnIntactMajorityRestartsWithoutOneNodeOfEachRole`.
 - **Checked again:** Exact anchors do not end the wait. A receipt waits for one anchor, which may be A's. Even with
   anchors at a majority, B may have gone back with its own, so the two histories stay alike to B and C. Gateways that
   have kept running could tell them apart. In a [trial](../waits-tried.md), two of three served on their word. It was not

@@ -9,8 +9,10 @@
   bug 195. Restarted sequencers then passed over a chain that was 1 s late, and signed a number twice if they had gone back
   with their anchors. They now do without a chain only if all gateways prove that no signed promise is lost, or the operator
   waives it. See [silent-witnesses.md](../silent-witnesses.md).
-- **Cost:** If a gateway is down or restarts with the sequencers, one silent or lying chain keeps them down until `admin waive`.
+- **Since then:** An intact majority does without a minority of the chains, and asks no gateway; see
+  [intact-majority.md](../intact-majority.md).
+- **Cost:** Without an intact majority, one silent or lying chain keeps them down until `admin waive`.
 - **Test:** `TestAChainThatReportsAnUnknownPromiseStopsOnlyItself`, `TestRolledBackSequencersPassOverNoSilentChain`,
-  `TestBadChainsKeepRestartedSequencersDownOnlyWithoutTheGatewaysOrAWaiver`,
+  `TestBadChainsKeepRestartedSequencersDownOnlyIfTheyAreMostOrNoAnchorVouches`,
   `TestOneChainsVoucherKeepsRolledBackSequencersDownUnlessItIsForged`, and the simulation's
   `rollBackSequencersBesideOneChain` and `restartSequencersWithoutAChain`.

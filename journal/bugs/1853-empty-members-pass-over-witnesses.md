@@ -6,5 +6,7 @@
   anchors. The other chain and oracle were intact, and down. Settlement blocks 1 to 8 got second hashes, against G35.
 - **Cause:** A new network could begin without all its nodes. The fix of bug 522 left this case.
 - **Fix:** That shortcut is deleted. To allow it near the genesis time would have taken a clock for proof.
-- **Cost:** A new network begins once every sequencer, chain and oracle has started or is waived.
-- **Test:** `TestEmptyMembersPassOverNoSilentWitness`, which failed before.
+- **Since then:** A new network starts with most chains and oracles, by the decision in [intact-majority.md](../intact-majority.md).
+  No timer is involved. A silent minority that knows an earlier record stops the members when it returns.
+- **Cost:** A new network begins once every sequencer and most chains and oracles have started or are waived.
+- **Test:** `TestWhichWitnessesAnElectionNeedsAndBelieves`.

@@ -45,7 +45,7 @@ The command removes the last three from a bug that is no longer open.
 | 21 | [Old repeats get `outcome_unknown` instead of their promise](021-old-repeats-declined.md) | partly fixed |
 | 22 | [On slow disks almost nothing is served](022-slow-disks-serve-nothing.md) | partly fixed |
 | 23 | [Deciding many late entries at once holds the event loop](023-late-entries-hold-the-event-loop.md) | fixed |
-| 24 | [Service waits although a majority of the sequencers is up](024-majority-waits.md) | partly fixed |
+| 24 | [Service waits although a majority of the sequencers is up](024-majority-waits.md) | fixed |
 | 25 | [`outcome_unknown` comes later than G16's 5 s](025-outcome-unknown-after-5s.md) | fixed |
 | 26 | [Overload refuses light clients, and slowly](026-overload-refuses-light-clients.md) | partly fixed |
 | 27 | [A slow reader of a checkpoint can fill the sender's disk](027-no-pruning-during-transfer.md) | fixed |
@@ -783,7 +783,7 @@ The command removes the last three from a bug that is no longer open.
 | 1580 | [G35 excused members that passed over a silent witness](1580-g35-excused-a-silent-witness.md) | fixed |
 | 1584 | [A look-up is `unavailable` in a stall or in overload](1584-look-up-needs-the-leaders-log.md) | partly fixed |
 | 1586 | [G11 excused a wrong `pending` while the leader did not hear the chain](1586-pending-needs-the-leader-to-hear-the-chain.md) | fixed |
-| 1588 | [Chains that lie can keep restarted sequencers down](1588-lying-chains-keep-sequencers-down.md) | partly fixed |
+| 1588 | [Chains that lie can keep restarted sequencers down](1588-lying-chains-keep-sequencers-down.md) | fixed |
 | 1589 | [A waiting request can be admitted after its client has left](1589-a-waiting-request-can-be-admitted-after-its.md) | limit |
 | 1590 | [Sixteen accounts could keep everybody's partial payouts out](1590-others-block-partial-payouts.md) | fixed |
 | 1591 | [Busy addresses keep newcomers out of a full gateway](1591-busy-addresses-keep-newcomers-out-of-a-full.md) | partly fixed |
@@ -881,7 +881,7 @@ The command removes the last three from a bug that is no longer open.
 | 1840 | [In a successor, the repeat of a credited payout was told that it was not made](1840-tagged-repeat-denies-a-credited-payout.md) | fixed |
 | 1841 | [An admitted request whose expiry outlasts the oracles' retention gets `expired`](1841-admitted-request-expired-after-pruning.md) | fixed |
 | 1842 | [A broken transaction reads as null while the archive oracle is away](1842-broken-transaction-null-without-archive.md) | fixed |
-| 1850 | [Restarted members wait for an added chain that has never run](1850-restarted-members-wait-for-an-added-chain-that.md) | open |
+| 1850 | [Restarted members wait for an added chain that has never run](1850-restarted-members-wait-for-an-added-chain-that.md) | fixed |
 | 1851 | [With the operator gone, restarted members judged nothing and took no claim](1851-absent-operator-stops-all-claims.md) | fixed |
 | 1852 | [Sequencers that go back with their network.toml ignore an added chain](1852-old-file-hides-an-added-chain.md) | fixed |
 | 1853 | [Empty members pass over silent witnesses after 3 s, and found a second record](1853-empty-members-pass-over-witnesses.md) | fixed |

@@ -777,20 +777,14 @@ func TestALeaderDoesNotHandOverToAFollowerWithAStaleSettlementStatus(t *testing.
 	}
 }
 
-// Two of three sequencers run on intact disks. They cannot know that, so they wait for the third. The journal shows why
-// serving here would be unsafe.
+// Guarantees: G22.
 func TestAMajorityServesAfterItRestartsWithoutTheThird(t *testing.T) {
 	t.Parallel()
 	s := newStory(t)
 	s.do("kill sequencer-3")
 	s.restartFrom(func() {}, func() {})
 	s.runFor(5000)
-	knownbug.Expect(t, 24, func() error {
-		if answer := s.do("request alice chains=(ferrow)"); !strings.HasPrefix(answer, "promise") {
-			return errors.New("with a majority up on intact disks, a request is " + answer)
-		}
-		return nil
-	})
+	s.expect("request alice chains=(ferrow)", "promise")
 }
 
 func TestFollowersThatAreCutOffFromEachOtherSaySo(t *testing.T) {
