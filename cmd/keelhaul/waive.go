@@ -22,7 +22,7 @@ func (c *waiveCmd) Run(ctx context.Context, parent *adminCmd) error {
 	case wasAwaited:
 		fmt.Printf("The election has done without %s. A waiver holds for one election.\n", names)
 	default:
-		fmt.Printf("Nothing has changed: the members and the sequencers have leaders, and no election waits for %s.\n", names)
+		fmt.Printf("Nothing has changed: no election waits for %s.\n", names)
 	}
 	return nil
 }

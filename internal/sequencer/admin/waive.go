@@ -17,8 +17,9 @@ import (
 const waiverWait = 20 * time.Second
 
 // Waive lets restarted members and sequencers elect their leaders without some witnesses. It returns once settlement
-// has a leader, and so have the sequencers, unless only the members have waited and a sequencer is waived. It reports whether
-// any election has waited for one of the witnesses, and fails as soon as the replicas wait only for something else.
+// has a leader, and so have the sequencers. If one of those is waived, they are left out if they all are down, or if the members
+// have waited. It reports whether any election has waited for one of the witnesses, and fails as soon as the replicas wait only
+// for something else.
 func (o *Operator) Waive(ctx context.Context, witnesses ...string) (wasAwaited bool, err error) {
 	waivesSequencer := false
 	for _, name := range witnesses {
@@ -34,7 +35,7 @@ func (o *Operator) Waive(ctx context.Context, witnesses ...string) (wasAwaited b
 		members, sequencers := o.sendWaiver(ctx, leave, config.Settlement), o.sendWaiver(ctx, leave, config.Sequencer)
 		wasAwaited = wasAwaited || members.wasAwaited || sequencers.wasAwaited
 		waiting := members
-		if members.err == nil && !(waivesSequencer && wasAwaited) {
+		if members.err == nil && !(waivesSequencer && (wasAwaited || !sequencers.hasAnswered)) {
 			waiting = sequencers
 		}
 		switch {
@@ -63,9 +64,10 @@ func (o *Operator) UnlistedChains(ctx context.Context) []string {
 
 // A waiverOutcome sums up what the replicas of one role have answered to a waiver.
 type waiverOutcome struct {
-	err        error  // nil if most of them have a leader
-	wasAwaited bool   // some election has waited for a waived witness
-	problem    string // why some replica has long had no leader, or empty
+	err         error  // nil if most of them have a leader
+	hasAnswered bool   // some replica has taken the waiver
+	wasAwaited  bool   // some election has waited for a waived witness
+	problem     string // why some replica has long had no leader, or empty
 }
 
 // sendWaiver sends a waiver to all replicas of a role.
@@ -80,6 +82,7 @@ func (o *Operator) sendWaiver(ctx context.Context, leave waiver.Waiver, role con
 	}
 	requests.Wait()
 	for i, answer := range answers {
+		outcome.hasAnswered = outcome.hasAnswered || failures[i] == nil
 		if failures[i] != nil || answer.HasLeader {
 			continue
 		}

@@ -28,6 +28,14 @@ func newStory(t *testing.T) story {
 	return s
 }
 
+// newStoryWithAnchors is newStory for replicas that keep anchors. Those of any other story are never intact.
+func newStoryWithAnchors(t *testing.T) story {
+	s := story{newTranscript(0), t}
+	s.hasAnchors = true
+	s.expect("start", "ok")
+	return s
+}
+
 // do carries out one command of a transcript, and returns its output.
 func (s story) do(command string) string {
 	name, args, err := datadriven.ParseLine(command)
@@ -780,7 +788,7 @@ func TestALeaderDoesNotHandOverToAFollowerWithAStaleSettlementStatus(t *testing.
 // Guarantees: G22.
 func TestAMajorityServesAfterItRestartsWithoutTheThird(t *testing.T) {
 	t.Parallel()
-	s := newStory(t)
+	s := newStoryWithAnchors(t)
 	s.do("kill sequencer-3")
 	s.restartFrom(func() {}, func() {})
 	s.runFor(5000)
@@ -999,7 +1007,7 @@ func TestDisksFromJustAfterAnOverrideElectNoLeaderIfTheyLackAPromise(t *testing.
 // The log shows that the chain was closed for good before the log's end, so the chain can know no lost promise.
 func TestRestartedSequencersDoNotWaitForAChainThatHaltedLongBefore(t *testing.T) {
 	t.Parallel()
-	s := newStory(t)
+	s := newStoryWithAnchors(t)
 	s.do("kill quay")
 	s.runFor(25_000)
 	s.restartFrom(s.backUp()...)
@@ -1010,7 +1018,7 @@ func TestRestartedSequencersDoNotWaitForAChainThatHaltedLongBefore(t *testing.T)
 // After the first restart, no sequencer has ever heard from the chain.
 func TestSequencersThatRestartTwiceDoNotWaitForAChainThatHaltedLongBefore(t *testing.T) {
 	t.Parallel()
-	s := newStory(t)
+	s := newStoryWithAnchors(t)
 	s.do("kill quay")
 	for _, sequencer := range s.sequencers {
 		s.do("kill " + sequencer.Name)

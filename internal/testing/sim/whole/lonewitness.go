@@ -57,10 +57,10 @@ func (w *world) rollBackBesideOneWitness() {
 	w.heal(absence)
 }
 
-// electWithoutOracles is the control of the rollbacks: if no witness knows better, the same waivers let members elect.
-func (w *world) electWithoutOracles() {
+// electWithoutWitnesses is the control of the rollbacks: if no witness knows better, the same waivers let members elect.
+func (w *world) electWithoutWitnesses() {
 	members := w.of(config.Settlement)
-	absence := w.inject(powerCut, slices.Concat(w.of(config.Oracle), w.of(config.Sequencer)))
+	absence := w.inject(powerCut, slices.Concat(w.of(config.Oracle), w.of(config.Sequencer), w.of(config.ChainRole)))
 	w.heal(w.inject(powerCut, members))
 	if !w.electWithout(absence.nodes, members, witnessPatience) {
 		w.judge.violate(comesBack, "the members elect no leader, although %v are waived", absence.nodes)

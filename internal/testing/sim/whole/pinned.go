@@ -39,7 +39,7 @@ var pinned = map[knownBug]script{
 	slowNonceCheck:        {"a wallet has a stale nonce on a distant chain", (*world).payWithStaleNonces, true},
 	legsAreDropped:        {"all sequencers lose legs that they could not send", (*world).loseUnsentLegs, false},
 	expiryIsInDoubt:       {"requests expire after an override", (*world).expireAfterAnOverride, false},
-	witnessesAreAwaited:   {"the members restart without their oracles", (*world).electWithoutOracles, true},
+	witnessesAreAwaited:   {"the members restart without their witnesses", (*world).electWithoutWitnesses, true},
 	slowAfterSettling:     {"all clocks go back", (*world).setClocksBack, true},
 }
 
