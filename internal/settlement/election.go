@@ -86,10 +86,10 @@ type electorate struct {
 	findEnd    func(now time.Time, id uint64, found func(height uint64))
 	searchedAt time.Time
 
-	stoppedBy string // as in protocol.DiskReport
-	awaited  []string // the witnesses for which the election waits
-	problem  string   // why the member has long had no leader, or has stopped, or empty
-	warnedAt time.Time
+	stoppedBy string   // as in protocol.DiskReport
+	awaited   []string // the witnesses for which the election waits
+	problem   string   // why the member has long had no leader, or has stopped, or empty
+	warnedAt  time.Time
 }
 
 // A peerDisk is what is known of one incarnation of another member.

@@ -67,7 +67,7 @@ func (d *Store) writeCheckpoint(ctx context.Context, c *machine.Checkpoint, byte
 	}
 	err := disk.WriteFileOn(fsys, d.CheckpointPath(), func(w io.Writer) error {
 		writeErr := c.Write(d.log.RateLimitedWriter(ctx, w, bytesPerSecond))
-		return errors.Join(writeErr, d.log.Sync(), d.voucher.save(true))
+		return errors.Join(writeErr, d.log.Sync(), d.voucher.save())
 	})
 	if err != nil {
 		return err

@@ -26,14 +26,12 @@ type proofFile[T any] struct {
 	newest atomic.Pointer[T]
 
 	mutex   sync.Mutex
-	written *T
 	durable *T // the last that this process has fsynced
 }
 
 func loadProof[T any](dataDir, name string) *proofFile[T] {
 	f := &proofFile[T]{path: filepath.Join(dataDir, name)}
-	f.written = readProof[T](disk.OS, f.path)
-	f.newest.Store(f.written)
+	f.newest.Store(readProof[T](disk.OS, f.path))
 	return f
 }
 
@@ -51,15 +49,14 @@ func readProof[T any](fsys disk.FS, path string) *T {
 	return stored
 }
 
-// save writes the newest proof, and fsyncs it if durably is set.
-func (f *proofFile[T]) save(durably bool) error {
+// save makes the newest proof durable.
+func (f *proofFile[T]) save() error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	newest := f.newest.Load()
-	if newest == f.durable || (newest == f.written && !durably) {
+	if newest == f.durable {
 		return nil
 	}
-	f.written = newest
 	encoded, err := rlp.EncodeToBytes(newest)
 	if err != nil {
 		return err
@@ -68,7 +65,7 @@ func (f *proofFile[T]) save(durably bool) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(encoded); err == nil && durably {
+	if _, err = file.Write(encoded); err == nil {
 		if err = file.Sync(); err == nil && f.durable == nil {
 			err = disk.OS.SyncDir(filepath.Dir(f.path))
 		}
@@ -116,7 +113,7 @@ func (d *Store) saveAttestations(from string, messages []any) (ok bool) {
 			d.noteStatus(from, status)
 		}
 	}
-	return !hasStatus || d.failOnError(d.attestation.save(true))
+	return !hasStatus || d.failOnError(d.attestation.save())
 }
 
 func (d *Store) keepIfNewest(a *protocol.Attestation) {

@@ -35,7 +35,7 @@ func TestTheVoucherOfTheLastLegsOutlastsARestart(t *testing.T) {
 	r, d := newPrunableStore(t)
 	r.Deliver("a", &protocol.Legs{Sequence: 2, VoucherTag: []byte{1}})
 	d.Follow(r.Now, r.Chain)
-	Want(t, "error", errors.Join(d.voucher.save(true), d.Close()), nil)
+	Want(t, "error", errors.Join(d.voucher.save(), d.Close()), nil)
 	d, _, err := r.open(0)
 	Want(t, "error", err, nil)
 	defer d.Close()

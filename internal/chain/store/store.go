@@ -217,7 +217,7 @@ func (d *Store) Start() (stop func() error) {
 	workers.Go(func() { d.failOnError(d.Pages.Run(ctx)) })
 	workers.Go(func() {
 		tick := func(time.Time) error {
-			return errors.Join(d.voucher.save(false), d.indexAndPrune())
+			return errors.Join(d.voucher.save(), d.indexAndPrune())
 		}
 		d.failOnError(handleEach(ctx, ticker.C, tick))
 	})
@@ -236,7 +236,7 @@ func (d *Store) Start() (stop func() error) {
 	return func() error {
 		cancel()
 		workers.Wait()
-		return errors.Join(d.voucher.save(false), d.Close())
+		return errors.Join(d.voucher.save(), d.Close())
 	}
 }
 
