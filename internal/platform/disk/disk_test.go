@@ -386,7 +386,7 @@ func TestOnlyTheNewestSegmentsStayInThePageCache(t *testing.T) {
 	}
 	l.flushing.Lock()
 	l.uncacheOne()
-	if l.segments[1].uncached {
+	if l.segments[1].uncached.Load() {
 		t.Error("one of the newest segments was dropped")
 	}
 	l.flushing.Unlock()

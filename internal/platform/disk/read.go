@@ -40,6 +40,9 @@ func (l *Log) ReadAt(number uint64, p []byte, offset int64) error {
 	if offset < 0 || end > r.length() {
 		return fmt.Errorf("%d bytes at %d in record %d of %s: %w", len(p), offset, number, l.dir, ErrNoRecord)
 	}
+	if s.uncached.Load() {
+		l.CacheOnly(number, offset, int64(len(p)))
+	}
 	from := offset &^ (pageBytes - 1)
 	to := min(r.length(), pageEnd(end))
 	scratch := scratchPages.Get().(*[]byte)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -37,7 +38,8 @@ type segment struct {
 	indexed int   // indexed counts the entries of the index file, up to the last intact one.
 	// unproven has the records that Open could not write again, because the disk was full.
 	unproven []record
-	uncached bool // uncached is set once the segment has been dropped from the page cache.
+
+	uncached atomic.Bool // uncached is set once the segment has been dropped from the page cache.
 
 	isIndexDamaged bool // isIndexDamaged says that the scan found a bad entry among the indexed ones.
 

@@ -153,8 +153,8 @@ func (l *Log) uncacheOne() {
 	l.mu.RLock()
 	old := l.segments[:max(0, len(l.segments)-cmp.Or(l.options.CachedSegments, cachedSegments))]
 	l.mu.RUnlock()
-	if i := slices.IndexFunc(old, func(s *segment) bool { return !s.uncached }); i >= 0 {
+	if i := slices.IndexFunc(old, func(s *segment) bool { return !s.uncached.Load() }); i >= 0 {
 		old[i].file.Uncache()
-		old[i].uncached = true
+		old[i].uncached.Store(true)
 	}
 }
