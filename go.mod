@@ -23,6 +23,7 @@ require (
 	github.com/creachadair/tomledit v0.0.29
 	github.com/go-json-experiment/json v1.27.2
 	github.com/gobwas/ws v1.4.0
+	github.com/klauspost/compress v1.20.1
 	golang.org/x/term v0.45.0
 	golang.org/x/text v0.42.0
 )

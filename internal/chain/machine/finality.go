@@ -72,6 +72,9 @@ type RebuildTarget struct {
 	Basis protocol.Basis
 }
 
+// Release returns the release in force by the last settlement status, or 0.
+func (c *Chain) Release() genesis.Release { return c.finality.release }
+
 // requestSettlementStatus asks every member for the settlement status, at most once in each StatusInterval.
 func (c *Chain) requestSettlementStatus(now time.Time) {
 	f := &c.finality

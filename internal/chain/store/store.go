@@ -16,6 +16,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/chain/history"
 	"github.com/keelhaul/keelhaul/internal/chain/machine"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/manifest"
@@ -73,8 +74,10 @@ type Store struct {
 	jobs chan func(context.Context) error
 
 	// Only the event loop uses the fields below.
-	failed        bool  // whether an Append has failed, after which nothing may count as durable
-	checkpointing bool  // whether a checkpoint is being written
+	failed        bool // whether an Append has failed, after which nothing may count as durable
+	checkpointing bool // whether a checkpoint is being written
+	compresses    bool // whether release 6 is in force, so that every node can read a compressed record
+	compressor    blockstore.Compressor
 	grownBytes    int64 // how much the log has grown since the last checkpoint
 }
 
@@ -243,6 +246,7 @@ func (d *Store) Start() (stop func() error) {
 // Follow notes what may be pruned, and starts a checkpoint if one is due. The event loop calls it at each tick.
 func (d *Store) Follow(now time.Time, c *machine.Chain) {
 	d.voucher.newest.Store(c.NewestVoucher())
+	d.compresses = c.Release() >= genesis.Release6
 	if s := c.State(); s != nil {
 		d.noteFinal(c.SettlementHeight(), s.FinalID())
 		d.checkpointIfDue(now, s)
@@ -345,7 +349,11 @@ func (d *Store) Fail(err error) { d.node.Fail(err) }
 func (d *Store) Append(record []byte) uint64 {
 	number := d.log.Next()
 	if !d.failed {
-		err := d.log.Append(record)
+		stored := record
+		if d.compresses {
+			stored = d.compressor.Compress(record)
+		}
+		err := d.log.Append(stored)
 		d.failed = !d.failOnError(err)
 		d.History.Written.Note(blockstore.EndOf(record))
 	}

@@ -55,7 +55,7 @@ func (p Prefix) payloadOffset() int { return prefixBytes + int(p.Hashes)*common.
 // readPrefix decodes a Prefix. It returns the zero prefix if the input is too short.
 func readPrefix(in *wire.Reader) (p Prefix) {
 	if b := in.Take(prefixBytes); b != nil {
-		p.Kind = Kind(b[0])
+		p.Kind = Kind(b[0] &^ compressedBit)
 		p.Start.Block = promise.BlockNumber(binary.BigEndian.Uint64(b[1:]))
 		p.Start.Next = promise.Position(binary.BigEndian.Uint32(b[9:]))
 		p.Hashes = binary.BigEndian.Uint32(b[13:])
@@ -113,7 +113,7 @@ func (r *Run) AppendTo(b []byte) []byte {
 	return wire.AppendUint(wire.AppendUint(b, r.Deadline), r.LastDeadline)
 }
 
-// readRun decodes the payload of a run record. The transaction bodies of the result point into the input.
+// readRun decodes the payload of a run record. The transaction bodies of the result point into that payload.
 func readRun(start protocol.Cursor, hashes wire.Reader, in *wire.Reader) *Run {
 	r := &Run{Start: start, GasBefore: in.Uint(), Sequence: promise.Sequence(in.Uint()), Digest: in.Hash()}
 	r.Legs = make([]Leg, 0, len(hashes.Rest)/common.HashLength)
@@ -181,8 +181,14 @@ func Decode(record []byte) (r Record, err error) {
 	in := wire.Reader{Rest: record}
 	r.Prefix = readPrefix(&in)
 	r.hashes = in.Take(uint64(r.payloadOffset() - prefixBytes))
+	if r.Kind != RunRecord && in.Err == nil && record[0]&compressedBit != 0 {
+		in.Fail()
+	}
 	switch r.Kind {
 	case RunRecord:
+		if record[0]&compressedBit != 0 {
+			expand(&in)
+		}
 		r.Run = readRun(r.Start, wire.Reader{Rest: r.hashes}, &in)
 		r.Sequence = r.Run.Sequence
 	case SealRecord:
@@ -193,6 +199,14 @@ func Decode(record []byte) (r Record, err error) {
 		in.Fail()
 	}
 	return r, cmp.Or(err, in.Err)
+}
+
+// DecodeWithoutRun is Decode for a node that only stores the record. Of a run record it reads only the Prefix.
+func DecodeWithoutRun(record []byte) (Record, error) {
+	if p := readPrefix(&wire.Reader{Rest: record}); p.Kind == RunRecord && p.Hashes > 0 && p.payloadOffset() < len(record) {
+		return Record{Prefix: p}, nil
+	}
+	return Decode(record)
 }
 
 // appendHashes appends the hashes that flat holds, one after another.

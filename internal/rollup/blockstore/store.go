@@ -12,7 +12,7 @@
 //     become final. Both can be found by their hash until they are pruned.
 //   - At most one block of each number is current, and only that one can be found by its number.
 //
-// record.go has the format, log.go indexes one log, read.go reads blocks, add.go takes copied ones, and prune.go frees
+// record.go and compress.go have the format, log.go indexes one log, read.go reads blocks, add.go takes copied ones, and prune.go frees
 // old ones.
 package blockstore
 

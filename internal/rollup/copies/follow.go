@@ -58,7 +58,7 @@ func (f *follower) append(encoded []byte) error {
 		f.hasSkipped = true
 		return nil // The feed goes on, since its manifests tell of the checkpoint that makes room.
 	}
-	record, err := blockstore.Decode(encoded)
+	record, err := blockstore.DecodeWithoutRun(encoded)
 	if err != nil {
 		return err
 	}
