@@ -37,6 +37,9 @@ func (j *judge) checkAnswers(h *requestHistory) {
 		if !isValid {
 			continue
 		}
+		if h.delivered.IsZero() && call.Method == methodPromise && j.Requests[h.index].WaitFor == "delivered" {
+			h.delivered = call.Answered
+		}
 		if h.receipt == nil {
 			h.receipt = r
 			h.promiseHash = hash

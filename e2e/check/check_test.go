@@ -167,18 +167,20 @@ func TestADeathExcusesOnlyWhatWasInFlight(t *testing.T) {
 	sent := time.Unix(100, 0)
 	received := sent.Add(2 * time.Second)
 	for name, c := range map[string]struct {
-		death   time.Time
-		excused bool
+		death, delivered time.Time
+		excused          bool
 	}{
-		"before the request": {sent.Add(-time.Millisecond), false},
-		"in flight":          {sent.Add(time.Second), true},
-		"after the receipt":  {received.Add(time.Millisecond), false},
+		"before the request":     {sent.Add(-time.Millisecond), received, false},
+		"in flight":              {sent.Add(time.Second), received, true},
+		"after the delivery":     {received.Add(time.Millisecond), received, false},
+		"just after the receipt": {received.Add(time.Millisecond), time.Time{}, true},
+		"well after the receipt": {received.Add(deliveryTime), time.Time{}, false},
 	} {
 		j := &judge{
 			Faults:   Faults{SequencersOnly: true, Deaths: []time.Time{c.death}},
 			findings: newFindings(),
 		}
-		j.checkSequencerFaults(&requestHistory{sent: sent, received: received, receipt: new(Receipt)}, []number{0})
+		j.checkSequencerFaults(&requestHistory{sent: sent, received: received, delivered: c.delivered, receipt: new(Receipt)}, []number{0})
 		excused := len(j.violations) == 0
 		if excused != c.excused {
 			t.Errorf("a death %s: excused is %t", name, excused)

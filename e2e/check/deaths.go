@@ -5,14 +5,19 @@ import (
 	"time"
 )
 
+// deliveryTime is how soon after its receipt a leg has left the sequencers. It is four times what legs gather for.
+const deliveryTime = 100 * time.Millisecond
+
 // checkSequencerFaults applies if only sequencers had faults. It then lets a promise break only if the request was sent
-// before one of the deaths, and the receipt arrived after that death (G18, G19, G22).
+// before one of the deaths, and its legs may have been undelivered at that death: the receipt arrived after it or just
+// before, and no client had been told of the delivery (G18, G19, G22).
 func (j *judge) checkSequencerFaults(h *requestHistory, missed []number) {
 	if !j.SequencersOnly {
 		return
 	}
 	wasInFlight := slices.ContainsFunc(j.Deaths, func(death time.Time) bool {
-		return h.sent.Before(death) && h.received.After(death)
+		wasDelivered := !h.delivered.IsZero() && !h.delivered.After(death)
+		return h.sent.Before(death) && h.received.Add(deliveryTime).After(death) && !wasDelivered
 	})
 	j.expect(survivesSequencerFaults, missed == nil || wasInFlight,
 		"promise %d broke, which was requested at %s and received at %s",

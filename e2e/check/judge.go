@@ -26,7 +26,7 @@ const (
 	pendingNonce            rule = "the next nonce counts every promise that is held, and none that was refused (G11)"
 	shortGaps               rule = "receipts resume within 3 s (G17)"
 	rightVerdicts           rule = "every promise is judged once, rightly, and as soon as it is due (G1, G2)"
-	survivesSequencerFaults rule = "a fault of the sequencers breaks only what was in flight at a death (G18, G19, G22)"
+	survivesSequencerFaults rule = "a fault of the sequencers breaks only what was undelivered at a death (G18, G19, G22)"
 	paidOnce                rule = "a broken promise is paid in full, once (G1)"
 	includedAsPromised      rule = "a transaction is included only where it was promised, and is charged once (G3, G9)"
 	capacity                rule = "no block is overbooked (G9)"
@@ -104,6 +104,8 @@ type requestHistory struct {
 	receipt     *Receipt
 	promiseHash common.Hash
 	received    time.Time
+	// delivered is when a call that waited for the delivery first got a receipt, or zero.
+	delivered time.Time
 	// verdict is "honored" or "broken", as checkVerdicts works it out from the blocks.
 	verdict string
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ecdsa"
@@ -8,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,6 +31,7 @@ type recorder struct {
 	domain          apitypes.TypedDataDomain
 	firstBlock      number             // is the first settlement block that the readers read
 	hasQuote        atomic.Bool        // is set once a gateway has given a quote
+	hasWaitFor      bool               // is true if every gateway knew that option at the start
 	initialBalances sync.Map           // caches the results of initialBalance, by chain ID
 	recipients      [16]common.Address // get half of the senders' transfers
 	// fundedKeys are those of the senders on a public network, and funds has what their accounts had at first.
@@ -52,7 +55,12 @@ func newRecorder(ctx context.Context, a Addresses) (*recorder, error) {
 	for i := range recipients {
 		rand.Read(recipients[i][:])
 	}
+	lacksWaitFor := func(url string) bool {
+		api, err := post(ctx, url, "rpc.discover")
+		return err != nil || !bytes.Contains(api, []byte(`"waitFor"`))
+	}
 	return &recorder{
+		hasWaitFor: !slices.ContainsFunc(a.Gateways, lacksWaitFor),
 		Addresses:  a,
 		recipients: recipients,
 		domain:     network.Domain,

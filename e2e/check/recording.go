@@ -72,6 +72,7 @@ type Request struct {
 	Salt           common.Hash     `json:"salt"`
 	Penalty        number          `json:"penalty,omitzero"`
 	Beneficiary    common.Address  `json:"beneficiary,omitzero"`
+	WaitFor        string          `json:"waitFor,omitzero"`
 }
 
 // The methods that a Call can have.

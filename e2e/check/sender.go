@@ -157,6 +157,9 @@ func (s *sender) signBehindAGap(chains []Chain) signedRequest {
 func (s *sender) compose(terms Request, chains []Chain) signedRequest {
 	request, isBound := signedRequest{Request: terms, firstChain: chains[0]}, terms.Penalty != 0
 	request.MaxBlocksAhead = number(rand.N(4)) // Zero names none.
+	if s.hasWaitFor && rand.N(8) == 0 {
+		request.WaitFor = "delivered"
+	}
 	leastGas := params.TxGas
 	if isBound {
 		leastGas += bindingGas

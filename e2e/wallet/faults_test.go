@@ -130,18 +130,15 @@ func TestATransactionWhosePromiseBrokeIsPromisedAfresh(t *testing.T) {
 	harness.Eventually(t, "a promise is made before the sequencers notice the lag", func() error {
 		_, heal, err = network.Inject(t.Context(), devnet.Fault{Do: "lag", Target: "ferrow", Ms: 60_000})
 		must(t, err)
-		if _, err = u.trySend(0); errors.Is(err, refusal.OutcomeUnknown) { // Ferrow lacks the leg.
+		if _, err = u.trySend(0); err == nil { // Ferrow lacks the leg.
 			return nil
 		}
 		must(t, heal(t.Context()))
 		return fmt.Errorf("the answer is %v", err)
 	})
 	hash := u.sign(0).Hash()
-	var first *promise.Receipt
-	harness.Eventually(t, "the receipt is given at its deadline", func() error {
-		first, err = c.GetReceipt(t.Context(), promise.RequestID([]common.Hash{hash}, common.Hash{}))
-		return err
-	})
+	first, err := c.GetReceipt(t.Context(), promise.RequestID([]common.Hash{hash}, common.Hash{}))
+	must(t, err)
 	if verdict, err := c.WaitVerdict(t.Context(), first); err != nil || verdict.Status != client.Broken {
 		t.Fatalf("the verdict is %+v: %v", verdict, err)
 	}

@@ -54,6 +54,8 @@ type gateway struct {
 	hasLeader atomic.Bool
 	// lastHeartbeat is nil until a leader has been heard.
 	lastHeartbeat atomic.Pointer[heardHeartbeat]
+	// bookEnd is Forwarder.BookEnd, as of the last results.
+	bookEnd atomic.Pointer[protocol.BookEnd]
 	// nextHeartbeat is nil while no call waits for the leader's next heartbeat.
 	nextHeartbeat atomic.Pointer[awaitedHeartbeat]
 }
@@ -148,6 +150,7 @@ func (g *gateway) Flush(now time.Time) {
 		g.Tick(now) // The requests that expired during a stall must end before anything is sent.
 	}
 	if results := g.Forwarder.Flush(now); len(results) > 0 {
+		g.bookEnd.Store(g.BookEnd())
 		g.release(now, results)
 		for i := range results {
 			g.chargeSender(now, &results[i])
@@ -235,9 +238,15 @@ func (g *gateway) LatestReceipt(ctx context.Context, txHash common.Hash) (*promi
 	return receipt, err
 }
 
-// CommitCursor implements ethrpc.Backend. It waits for the leader's next heartbeat, which follows the leader's earlier
-// answers on their connection.
+// CommitCursor implements ethrpc.Backend. A heartbeat may be older than a receipt that another gateway has given, so it makes
+// a query. A leader of release 5 tells the cursor only in its next heartbeat, which follows the answer on their connection.
 func (g *gateway) CommitCursor(ctx context.Context, chain int) (cursor protocol.Cursor, err error) {
+	if _, err := g.LatestReceipt(ctx, common.Hash{}); err != nil {
+		return cursor, err
+	}
+	if end := g.bookEnd.Load(); end != nil && chain < len(end.CommitCursors) {
+		return end.CommitCursors[chain], nil
+	}
 	var awaited *awaitedHeartbeat
 	for awaited == nil {
 		g.nextHeartbeat.CompareAndSwap(nil, &awaitedHeartbeat{arrived: make(chan struct{})})

@@ -161,6 +161,8 @@ type fakeLeader struct {
 	clockAhead      time.Duration
 	chainAhead      time.Duration
 	closesChains    bool
+	// end, if set, comes with each answer.
+	end *protocol.BookEnd
 
 	node     *node.Node
 	key      *ecdsa.PrivateKey
@@ -192,7 +194,7 @@ func (l *fakeLeader) Receive(_ time.Time, from string, message any) {
 		}
 		return
 	}
-	a := &protocol.Answer{Incarnation: s.Incarnation, Session: s.Session, Frame: s.Frame}
+	a := &protocol.Answer{Incarnation: s.Incarnation, Session: s.Session, Frame: s.Frame, End: l.end}
 	for in := (wire.Reader{Rest: s.Requests}); in.More(); {
 		r := protocol.ReadRequests(&in, make([]protocol.Request, 1))[0]
 		a.Outcomes = append(a.Outcomes, l.decide(&r, a))

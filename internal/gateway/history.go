@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/resolver"
 	"github.com/keelhaul/keelhaul/internal/gateway/sequenced"
@@ -44,9 +45,9 @@ func (g *gateway) mountHistory(methods jsonrpc.Methods) {
 
 // ReceiptAfter implements resolver.Sequencers.
 func (g *gateway) ReceiptAfter(ctx context.Context, txHash common.Hash, after promise.Sequence) (*promise.Receipt, error) {
-	end, err := g.feed.NextSequence(ctx, func(ctx context.Context) error {
+	end, err := g.feed.NextSequence(ctx, func(ctx context.Context) (*protocol.BookEnd, error) {
 		_, err := g.LatestReceipt(ctx, txHash)
-		return err
+		return g.bookEnd.Load(), err
 	})
 	if err != nil {
 		return nil, err

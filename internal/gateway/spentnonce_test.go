@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -52,5 +53,23 @@ func TestASlowChainIsAskedOnlyOnceWhileNoOracleAnswers(t *testing.T) {
 	s.wantGist(t, "/chain/ferrow", "eth_sendRawTransaction", "["+quoted(oldTx)+"]", "nonce_too_low")
 	if questions.Load() != 1 {
 		t.Errorf("the chain was asked %d times", questions.Load())
+	}
+}
+
+// The leader's heartbeats say that the legs end at position 4, and are older than a receipt of another gateway.
+// Guarantees: G11.
+func TestALookUpWaitsForTheLegsOfEveryReceiptThatHasLeft(t *testing.T) {
+	s, chain := newTestNetwork(t), past{}.chain()
+	var awaited atomic.Value
+	chain["keelhaul_hasReached"] = func(_ context.Context, params jsonrpc.Params) (any, error) {
+		awaited.Store(string(params[1]))
+		return true, nil
+	}
+	s.serve("ferrow", chain)
+	s.serve("oracle-1", past{}.oracle("oracle-1"))
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, end: &protocol.BookEnd{CommitCursors: []protocol.Cursor{{Block: 9, Next: 5}}}})
+	s.post("/chain/ferrow", "eth_getTransactionByHash", fmt.Sprintf("[%q]", oldTx.Hash()))
+	if awaited.Load() != `"0x5"` {
+		t.Errorf("the chain was asked whether it has reached position %v", awaited.Load())
 	}
 }

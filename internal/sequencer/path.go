@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -109,6 +110,9 @@ func (s *Sequencer) frameDecided(at raftlog.EntryID, frame order.LoggedFrame, de
 // prepareAnswer has a batch signed and answered.
 func (s *Sequencer) prepareAnswer(batch order.Batch) {
 	draft := answer.NewDraft(batch)
+	if slices.ContainsFunc(batch.Decisions.List, func(d admission.Decision) bool { return d.Batch == nil }) {
+		draft.End = s.book.End()
+	}
 	s.host.Sign(draft)
 	s.host.Reply(draft)
 	if awaited := batch.Submit.AwaitedChains; awaited != 0 {

@@ -170,6 +170,15 @@ type Answer struct {
 	Basis Basis `pb:"164"`
 	// MayBeUndelivered says that the chains may lack the legs of these promises. Release 5 answered only once they had them.
 	MayBeUndelivered bool `pb:"400"`
+	// End comes with each first answer that has the outcome of a query. Release 5 sends none.
+	End *BookEnd `pb:"401"`
+}
+
+// A BookEnd says how far a leader's book has come. That of a query's answer covers every receipt which had left any
+// gateway when the query was made.
+type BookEnd struct {
+	NextSequence  promise.Sequence `pb:"1"`
+	CommitCursors []Cursor         `pb:"2"` // by chain
 }
 
 // FirstWaitedFrame is the lowest Frame of an Answer with Tickets. No session sends that many frames.

@@ -26,6 +26,9 @@ func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
 	if m.Incarnation != f.incarnation || m.Session != f.session {
 		return
 	}
+	if m.End != nil || !m.MayBeUndelivered {
+		f.bookEnd = m.End
+	}
 	if m.Late {
 		i := slices.IndexFunc(f.deferred, func(frame sentFrame[T]) bool {
 			return frame.number == m.Frame && frame.size == len(m.Outcomes)

@@ -74,7 +74,7 @@ func (c chain) legBlock(ctx context.Context, hash common.Hash, reached ...any) (
 	return promise.BlockNumber(*block), nil
 }
 
-// deliveredLegBlock is legBlock once every leg that was promised before the leader's last answer has reached the chain,
+// deliveredLegBlock is legBlock once every leg that was promised before the call has reached the chain,
 // or has missed its block. Until then, a transaction that the chain does not know may be on its way.
 func (c chain) deliveredLegBlock(ctx context.Context, hash common.Hash) (promise.BlockNumber, error) {
 	end, err := c.sequencers.CommitCursor(ctx, c.index)

@@ -55,7 +55,7 @@ type Sequencers interface {
 	// ReceiptAfter returns the receipt of the newest promise after a sequence number that has a transaction as any of its
 	// legs, or nil. It fails with refusal.Unavailable while a request with the transaction waits in the book.
 	ReceiptAfter(ctx context.Context, txHash common.Hash, after promise.Sequence) (*promise.Receipt, error)
-	// CommitCursor returns the end of a chain's promised legs, as of the leader's last answer or later.
+	// CommitCursor returns the end of a chain's promised legs, with those of every receipt that has left any gateway.
 	CommitCursor(ctx context.Context, chain int) (protocol.Cursor, error)
 	// WereOverridden reports whether the leader's log has had a predecessor, whose last promises it may lack.
 	WereOverridden() bool

@@ -264,7 +264,9 @@ func TestDelayedHeartbeatsHideNoPromiseFromALookUp(t *testing.T) {
 		var s sources
 		var next promise.Sequence
 		answered := make(chan error, 1)
-		go func() { next, _ = s.NextSequence(t.Context(), func(context.Context) error { return <-answered }) }()
+		go func() {
+			next, _ = s.NextSequence(t.Context(), func(context.Context) (*protocol.BookEnd, error) { return nil, <-answered })
+		}()
 		for range 5 {
 			synctest.Wait()
 			s.Receive(time.Now(), "a", &protocol.Heartbeat{Epoch: 1, Leading: true, NextSequence: 10})
@@ -285,7 +287,9 @@ func TestADeposedLeaderHidesNoPromiseFromALookUp(t *testing.T) {
 		deposed := &protocol.Heartbeat{Epoch: 1, Leading: true, NextSequence: 10}
 		s.Receive(time.Now(), "b", leader)
 		var next promise.Sequence
-		go func() { next, _ = s.NextSequence(t.Context(), func(context.Context) error { return nil }) }()
+		go func() {
+			next, _ = s.NextSequence(t.Context(), func(context.Context) (*protocol.BookEnd, error) { return nil, nil })
+		}()
 		synctest.Wait()
 		s.Receive(time.Now(), "a", deposed)
 		time.Sleep(2 * time.Second) // The leader is silent for as long as a look-up may take.

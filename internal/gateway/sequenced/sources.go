@@ -85,10 +85,14 @@ type awaitedHeartbeat struct {
 
 // NextSequence returns a number above that of every receipt which has left the leader. Any number of heartbeats may have
 // been under way while a receipt took a quicker path, through another gateway. So it first calls askLeader, which must wait
-// for any answer of the leader, and takes the heartbeat that follows that answer on their connection.
-func (s *sources) NextSequence(ctx context.Context, askLeader func(context.Context) error) (promise.Sequence, error) {
-	if err := askLeader(ctx); err != nil {
+// for the answer to a query. If that does not tell the number, it takes the heartbeat that follows it on their connection.
+func (s *sources) NextSequence(
+	ctx context.Context, askLeader func(context.Context) (*protocol.BookEnd, error),
+) (promise.Sequence, error) {
+	if end, err := askLeader(ctx); err != nil {
 		return 0, err
+	} else if end != nil {
+		return end.NextSequence, nil
 	}
 	s.knownMu.Lock()
 	awaited := cmp.Or(s.awaited, &awaitedHeartbeat{arrived: make(chan struct{})})

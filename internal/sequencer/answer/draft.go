@@ -12,7 +12,8 @@ import (
 // A Draft is the answer to a batch until it has been sent.
 type Draft struct {
 	order.Batch
-	admittedAt time.Time // when the Answerer got the draft
+	End        *protocol.BookEnd // as in protocol.Answer
+	admittedAt time.Time         // when the Answerer got the draft
 
 	signing  sync.Once // sets the fields below
 	isSigned atomic.Bool

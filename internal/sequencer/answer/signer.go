@@ -66,6 +66,7 @@ func (s *Signer) wholeAnswer(draft *Draft) (*protocol.Answer, *Repeats, error) {
 	decisions := draft.Decisions
 	answer := newAnswer(draft.Submit, len(decisions.List))
 	answer.Basis, answer.Unheld, answer.IsRevised = draft.Basis, draft.Unheld, draft.IsRevised
+	answer.End = draft.End
 	for _, origin := range decisions.Waited {
 		answer.Tickets = append(answer.Tickets, origin.Number)
 	}

@@ -64,6 +64,15 @@ func (v *View) DecidedMessage() protocol.Decided {
 	return protocol.Decided{Index: at.Index, Term: at.Term, Next: book.NextSequence, ClockMs: book.ClockMs}
 }
 
+// End returns how far the book has come.
+func (v *View) End() *protocol.BookEnd {
+	end := &protocol.BookEnd{NextSequence: v.NextSequence(), CommitCursors: make([]protocol.Cursor, len(v.Genesis().Chains))}
+	for chain := range end.CommitCursors {
+		end.CommitCursors[chain] = v.CommitCursor(chain)
+	}
+	return end
+}
+
 // OverridePending reports whether the log began with an override that the book has yet to decide.
 func (v *View) OverridePending() bool { return v.era > 0 && v.state.Book.Fence == 0 }
 

@@ -34,13 +34,14 @@ func (k Kind) MustBeRefused() bool { return k >= Overspend }
 
 // An Arrival is one scheduled request. Accounts are numbers below Workload.Accounts.
 type Arrival struct {
-	Serial        uint64 // counts all arrivals, from 1
-	At            time.Duration
-	Kind          Kind
-	Sender        uint32
-	NextBlockOnly bool
-	IsBound       bool
-	Legs          []Leg
+	Serial         uint64 // counts all arrivals, from 1
+	At             time.Duration
+	Kind           Kind
+	Sender         uint32
+	NextBlockOnly  bool
+	IsBound        bool
+	AwaitsDelivery bool
+	Legs           []Leg
 }
 
 // A Leg is one transaction of an arrival. Chain is an index in the genesis.
@@ -96,13 +97,13 @@ type traffic struct {
 	workload                          *Workload
 	kinds, legs, chains, transactions weightedChoice
 	senders, recipients               accountPicker
-	nextBlockOnly, bound              float64
+	nextBlockOnly, bound, delivered   float64
 }
 
 func (w *Workload) traffic(phase int, g *genesis.Genesis) *traffic {
 	m := w.mix(phase)
 	t := &traffic{
-		workload: w, nextBlockOnly: *m.NextBlockOnly, bound: *m.Bound,
+		workload: w, nextBlockOnly: *m.NextBlockOnly, bound: *m.Bound, delivered: *m.Delivered,
 		senders: newAccountPicker(w.Accounts, *m.Senders), recipients: newAccountPicker(w.Accounts, *m.Recipients),
 	}
 	for _, share := range []float64{1, m.Noise.Duplicate, m.Noise.Conflict, m.Noise.Overspend, m.Noise.Invalid, m.Noise.Hijack} {
@@ -126,6 +127,7 @@ func (t *traffic) draw(random *rand.Rand) Arrival {
 		NextBlockOnly: random.Float64() < t.nextBlockOnly,
 	}
 	a.IsBound = a.Kind == Hijack || t.bound > 0 && random.Float64() < t.bound
+	a.AwaitsDelivery = t.delivered > 0 && random.Float64() < t.delivered
 	count := 1 + t.legs.draw(random)
 	for len(a.Legs) < count {
 		chain := uint8(t.chains.draw(random))

@@ -67,6 +67,7 @@ type Mix struct {
 	Legs          map[int]float64 `json:"legs,omitempty"`
 	NextBlockOnly *float64        `json:"nextBlockOnly,omitempty"`
 	Bound         *float64        `json:"bound,omitempty"`
+	Delivered     *float64        `json:"delivered,omitempty"`
 	Noise         *Noise          `json:"noise,omitempty"`
 }
 

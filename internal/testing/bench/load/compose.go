@@ -152,6 +152,9 @@ func (g *Generator) compose(requests ...*request) {
 		if r.arrival.NextBlockOnly {
 			r.call = append(r.call, `,"maxBlocksAhead":"0x1"`...)
 		}
+		if r.arrival.AwaitsDelivery {
+			r.call = append(r.call, `,"waitFor":"delivered"`...)
+		}
 		r.call = append(r.call, `}],"id":`...)
 	}
 }
