@@ -27,13 +27,13 @@
 //     needs neither state nor cryptography. The calls of one JSON-RPC batch may be decoded in parallel.
 //  4. Enqueue: the function that gateway.forward returns, on the reading goroutine. It adds the request to the backlog
 //     and to the recovery queue. This step fixes the order of a client's requests, and starts their time limits.
-//  5. Recover the senders: recoveryQueue.processBatch and recoverSenders, on the queue's worker. The worker is the
-//     poller's goroutine if few requests wait at the end of a poll round, and otherwise a goroutine that is started
-//     for the purpose. There is at most one worker, which spreads a large recovery batch over several cores.
-//  6. Limit the sender: gateway.dispatchBatch, on the queue's worker. It applies each sender's rate limit, and answers
-//     the requests that have failed so far.
+//  5. Recover the senders: recoveryQueue.complete and recoverSenders, on a worker of the queue. The poll round's own
+//     thread is the worker for what it has read, and another goes on with the rounds if that takes long. Further workers
+//     are started while more waits, so several recovery batches may be under way.
+//  6. Limit the sender: gateway.dispatchBatch, on a worker, for one batch at a time and in order. It applies each
+//     sender's rate limit, and answers the requests that have failed so far.
 //  7. Forward: gateway.submitBatch and then gateway.Flush, on the node's event loop. The Forwarder groups the requests
-//     into frames, and sends the frames to the leader. If the event loop is idle, the queue's worker runs the loop
+//     into frames, and sends the frames to the leader. If the event loop is idle, that worker runs the loop
 //     itself, which saves a wake-up (see node.Node.Do).
 //  8. Receive the answer: Forwarder.Receive and then gateway.Flush, on the event loop. Flush removes the answered
 //     requests from the backlog, and charges each new promise to its sender's rate limit.
@@ -48,8 +48,8 @@
 //
 //   - run.go starts the gateway, startup.go holds its first calls, and drain.go shuts it down gracefully.
 //   - methods.go lists the JSON-RPC methods, which openrpc.json describes.
-//   - loadshedder.go is step 2. request.go and bundle.go (eth_sendBundle) are step 3. recovery.go is steps 4 to 7,
-//     and waiting.go has its queue. standing.go is the rule for overload.
+//   - loadshedder.go is step 2. request.go and bundle.go (eth_sendBundle) are step 3. pending.go and recovery.go are
+//     steps 4 to 7, and waiting.go has their queue. standing.go is the rule for overload.
 //   - gateway.go and outcome.go are steps 8 and 9.
 //   - stall.go dates the requests that waited while the gateway stood still.
 //   - relay.go, network.go, subscribe.go and pages.go serve the methods that oracles or settlement members answer.

@@ -131,7 +131,7 @@ func TestWhichBacklogsAreOverload(t *testing.T) {
 		var w waitingRequests
 		now, share := time.Unix(1e9, 0), ratelimit.Share{Rate: 500}
 		answer := func(units int64) {
-			_, batch := w.take(now, budget-w.unitsAhead)
+			_, batch := w.take(now, budget-w.unitsAhead, maxFresh)
 			w.unitsAhead += int64(len(batch)) * requestUnits
 			w.end(now, units)
 		}

@@ -110,6 +110,7 @@ func newGateway(n *node.Node) *gateway {
 	g.AwaitedChains = func(t *replyTarget) protocol.ChainFilter { return t.request.AwaitedChains() }
 	g.recovery.onBatch = g.dispatchBatch
 	g.recovery.allowed = maxBacklog
+	g.recovery.freeWorkers = recoveryWorkers()
 	g.recovery.origin.Run = rand.Uint64()
 	return g
 }

@@ -43,7 +43,6 @@ func (h *restartHold) keep(batch []*pendingRequest) []*pendingRequest {
 		if p.err != nil || !(p.awaitsLeader || h.namesRestartingChain(p) || h.followsHeld(p)) {
 			return false
 		}
-		p.data = nil // It is encoded again, with a later origin.
 		h.held = append(h.held, p)
 		h.count(p, 1)
 		return true

@@ -50,7 +50,7 @@ func TestMessagesThatAreStillBeingDecodedLeaveCapacityFreeToo(t *testing.T) {
 func TestBacklogIsBounded(t *testing.T) {
 	for _, c := range []struct{ size, fit int }{{0, maxBacklog}, {1 << 20, 97}} {
 		g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
-		g.recovery.hasWorker = true // No worker starts, so the requests stay in the queue.
+		g.recovery.freeWorkers = 0 // No worker starts, so the requests stay in the queue.
 		request := &protocol.Request{Txs: []ethtx.Tx{{Raw: make([]byte, c.size)}}}
 		refused := 0
 		for range c.fit + 2 {
@@ -68,7 +68,7 @@ func TestBacklogIsBounded(t *testing.T) {
 
 func TestAReadOfThePendingNoncePassesTheLoadShedder(t *testing.T) {
 	g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
-	g.recovery.hasWorker = true // No worker starts, so a request would stay in the queue.
+	g.recovery.freeWorkers = 0 // No worker starts, so a request would stay in the queue.
 	g.backlog.units.Store(maxBacklog - 1)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

@@ -215,7 +215,7 @@ func (g *modelGateway) step(now time.Time) {
 	g.Receive(now, "a", g.model.heartbeat(g))
 	g.Tick(now)
 	if room := g.Room(now); g.waiting.hasWork(now, room) {
-		overdue, batch := g.waiting.take(now, room)
+		overdue, batch := g.waiting.take(now, room, maxFresh)
 		for _, p := range overdue {
 			g.end(now, p.ctx.(*modelCall), refusal.Overloaded)
 		}

@@ -2,8 +2,8 @@ package gateway
 
 import (
 	"cmp"
-	"context"
-	"encoding/binary"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,21 +11,24 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
-	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/batchcrypto/secp256k1"
+	"github.com/keelhaul/keelhaul/internal/platform/cores"
+	"github.com/keelhaul/keelhaul/internal/platform/poll"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
-// maxRecoveryBatch is the most requests whose senders are recovered together, so that a long queue reaches the leader
-// in pieces.
-const maxRecoveryBatch = 2 * protocol.MaxFrameRequests
-
+// A pass recovers a few signatures at once, in 40 to 100 µs, however many of its lanes are in use. So recovery batches
+// are measured in passes. journal/recovery-overlaps.md has the measurements behind these constants.
 const (
 	// pollRoundSpacing is the least time between two poll rounds. It is therefore the longest that a request waits in
-	// its socket for other requests to accumulate.
-	pollRoundSpacing = 250 * time.Microsecond
-	// maxInlineBatch is the largest recovery batch that the poller's own goroutine processes. A larger one would delay
-	// the next poll round.
-	maxInlineBatch = 12
+	// its socket for others to fill a pass.
+	pollRoundSpacing = 150 * time.Microsecond
+	// shortPasses is the longest recovery batch for which the next poll round waits.
+	shortPasses = 2
+	// usualPasses is the longest recovery batch while the queue is short. Waking another worker takes about as long.
+	usualPasses = 3
+	// maxPasses is the longest of all. A long queue needs no haste, and longer batches make fewer frames.
+	maxPasses = 16
 )
 
 // maxQueueWait is the longest that a request waits in the recovery queue. The wait counts towards
@@ -35,67 +38,52 @@ const maxQueueWait = forwarder.UnavailableAfter - time.Second
 
 var errWaitedTooLong = refusal.Overloaded.Because("this gateway had no time to check the request, and has not forwarded it")
 
-// A recoveryQueue holds requests until their senders are recovered from the signatures (ecrecover). Recovery
-// is cheapest for many signatures at once, so the requests leave in groups, called recovery batches. At most one
-// goroutine, the worker, processes the queue at any time, which keeps each connection's requests in order.
+// A recoveryQueue holds requests until their senders are recovered from the signatures (ecrecover). Recovery is
+// cheapest for several signatures at once, so the requests leave in groups, called recovery batches. A few goroutines,
+// the workers, each recover one. Batches are passed on in the order in which they left, which keeps each connection's
+// requests in order.
 type recoveryQueue struct {
-	// onBatch receives each recovery batch on the worker's goroutine. Every request in it has either data or err set.
+	// onBatch receives the batches, one at a time. Every request in them has either data or err set.
 	onBatch func([]*pendingRequest)
-	// origin is the origin of the last request that left the queue. It belongs to the worker.
+	// origin is that of the last request that was passed on. It belongs to the worker that has set isPassingOn.
 	origin protocol.Origin
 
 	mu      sync.Mutex
 	waiting waitingRequests
-	// passed counts the units that have ever left for the Forwarder. Requests leave the queue while it is below allowed.
+	// passed counts the units that have ever left for the Forwarder, with those in underWay. Requests leave the queue while
+	// it is below allowed.
 	passed, allowed int64
 	hold            restartHold
-	// hasWorker is true while a goroutine is the worker. That goroutine will see every request that is enqueued.
-	hasWorker bool
+	// freeWorkers is how many more workers may start. The poller's thread is a worker while it recovers a batch.
+	freeWorkers int
+	// isRoundDue is set while a poll round is reading, or is about to. That round will see all that is enqueued.
+	isRoundDue bool
+	// isWorkerDue is set while a worker has been started, and has yet to take its first batch.
+	isWorkerDue bool
+	// underWay holds the batches that have left and have not been passed on, oldest first.
+	underWay    []*recoveryBatch
+	isPassingOn bool
 }
 
-// A pendingRequest is a request that the gateway has accepted and not yet handed to the Forwarder.
-type pendingRequest struct {
-	replyTarget
-	share   ratelimit.Share
-	arrived time.Time // arrived is when the request's time limits began.
-	size    int       // size is an upper bound on len(data).
-	data    []byte    // data is the encoded request. It is set once the senders are recovered.
-	err     error     // err is the reason for refusing the request, if there is one.
-	// awaitsLeader is set while the terms cannot be fixed, because the gateway has heard no leader.
-	awaitsLeader bool
+// A recoveryBatch holds the requests that have left the queue together.
+type recoveryBatch struct {
+	requests []*pendingRequest
+	// overdue holds those that have waited too long, and are only refused.
+	overdue     []*pendingRequest
+	units       int64 // of requests
+	isRecovered bool
 }
 
-func newPendingRequest(ctx context.Context, r *protocol.Request) *pendingRequest {
-	// These are more bytes than the encoding adds to a request, to each of its transactions, and to each range of blocks.
-	const requestOverhead, txOverhead, rangeOverhead = 128, 56, 24
-	p := &pendingRequest{replyTarget: replyTarget{ctx: ctx, kind: r.Kind, request: r}, size: requestOverhead}
-	p.share = ratelimit.Of(ctx).Share()
-	r.MayWait = true
-	r.Client, r.Connection = ratelimit.Of(ctx).Identity()
-	p.size += rangeOverhead * len(r.Blocks)
-	if hasTermsToFix(r) {
-		p.size += 2 * binary.MaxVarintLen64
-	}
-	if r.Kind == protocol.KindQuote || r.NamesCover() {
-		p.size += txOverhead // That also holds a penalty and a beneficiary.
-	}
-	for i := range r.Drafts {
-		p.size += txOverhead + len(r.Drafts[i].Raw)
-	}
-	for i := range r.Txs {
-		p.size += txOverhead + len(r.Txs[i].Raw)
-	}
-	p.units = forwarder.Units(p.size)
-	return p
+// recoveryWorkers returns how many workers a queue may have. While all of Go's threads compute, none of them notices
+// that a socket has data.
+func recoveryWorkers() int {
+	threads := runtime.GOMAXPROCS(0)
+	return threads - min(2, threads/3)
 }
 
-// Cost implements fairqueue.Job.
-func (p *pendingRequest) Cost() time.Duration { return p.share.CostOf(p.units) }
+func signaturesPerPass() int { return secp256k1.BackendBatchSizes().Pass }
 
-// isOverdue reports whether the request has waited too long to be forwarded.
-func (p *pendingRequest) isOverdue(now time.Time) bool { return now.Sub(p.arrived) >= maxQueueWait }
-
-// enqueue appends a request to the queue, and starts a worker if there is none.
+// enqueue appends a request to the queue, and starts a worker if need be.
 func (q *recoveryQueue) enqueue(p *pendingRequest) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -128,17 +116,25 @@ func (q *recoveryQueue) allow(now time.Time, units int64) {
 	q.wakeWorker(now)
 }
 
-// wakeWorker starts a worker if there is work and no worker. The caller holds q.mu.
+// wakeWorker starts a worker for the next batch, unless someone is about to take that. The caller holds q.mu.
 func (q *recoveryQueue) wakeWorker(now time.Time) {
-	if !q.hasWorker && q.hasWork(now) {
-		q.hasWorker = true
-		go q.processUntilEmpty()
+	if q.freeWorkers > 0 && q.needsWorker(now) {
+		q.freeWorkers--
+		q.isWorkerDue = true
+		go q.work()
+		cores.ShareWoken()
 	}
+}
+
+// needsWorker reports whether a worker should take a batch now. The caller holds q.mu.
+func (q *recoveryQueue) needsWorker(now time.Time) bool {
+	isLeftToRound := q.isRoundDue && q.waiting.signatures <= usualPasses*signaturesPerPass()
+	return !q.isWorkerDue && !isLeftToRound && q.hasWork(now)
 }
 
 // hasWork reports whether some request can leave the queue. The caller holds q.mu.
 func (q *recoveryQueue) hasWork(now time.Time) bool {
-	return q.waiting.hasWork(now, q.allowed-q.passed) || q.hold.isDue(now)
+	return q.waiting.hasWork(now, q.allowed-q.passed) || len(q.underWay) == 0 && q.hold.isDue(now)
 }
 
 func (q *recoveryQueue) length() int {
@@ -147,118 +143,161 @@ func (q *recoveryQueue) length() int {
 	return q.waiting.length()
 }
 
-// runPollRound runs one round of the poller. Unless the queue has a worker already, the poller's goroutine becomes the
-// worker before it reads the sockets, so that the round's requests form one recovery batch. The poller's goroutine
-// processes a small batch itself, and leaves a large one to a new goroutine.
-func (q *recoveryQueue) runPollRound(readRequests func()) {
+// runPollRound is the poller's poll.RoundRunner. The round's own thread recovers what it has read. Signatures that would
+// leave a last pass partly empty stay for the next round, which delays them by about as much as it speeds up the others.
+func (q *recoveryQueue) runPollRound(readRequests func()) (sequel poll.Sequel) {
 	q.mu.Lock()
-	hadWorker := q.hasWorker
-	q.hasWorker = true
+	q.isRoundDue = true
 	q.mu.Unlock()
 
 	readRequests()
-	if hadWorker {
-		return
-	}
-	if q.length() <= maxInlineBatch {
-		q.processBatch()
-	}
-	isEmpty := q.stopWorkingIfEmpty()
-	if !isEmpty {
-		go q.processUntilEmpty()
-	}
-}
 
-// processUntilEmpty processes recovery batches until the queue is empty. The caller must be the worker.
-func (q *recoveryQueue) processUntilEmpty() {
-	for {
-		isEmpty := q.stopWorkingIfEmpty()
-		if isEmpty {
-			return
-		}
-		q.processBatch()
-	}
-}
-
-// processBatch fails the requests that have waited too long, and recovers the senders of the next recovery batch. It
-// passes both groups to onBatch. The caller must be the worker.
-func (q *recoveryQueue) processBatch() {
-	overdue, batch := q.takeBatch(time.Now())
-	if len(overdue) > 0 {
-		for _, p := range overdue {
-			p.err = errWaitedTooLong
-		}
-		q.onBatch(overdue)
-	}
 	q.mu.Lock()
-	released := q.hold.takeDue(time.Now(), maxRecoveryBatch)
-	q.mu.Unlock()
-	if len(released) > 0 {
-		batch = append(released, batch...)
+	defer q.mu.Unlock()
+	q.isRoundDue = false
+	now := time.Now()
+	if q.freeWorkers == 0 || !q.hasWork(now) {
+		return poll.Sequel{}
 	}
-	if len(batch) == 0 {
+	passes := q.nextPasses()
+	batch := q.takeBatch(now, passes)
+	q.freeWorkers--
+	q.isRoundDue = q.hasWork(now) && q.waiting.signatures < signaturesPerPass()
+	q.wakeWorker(now)
+	return poll.Sequel{
+		Work:       func() { q.complete(batch); q.retire() },
+		IsLong:     passes > shortPasses || len(q.underWay) > 1,
+		WantsRound: q.isRoundDue,
+	}
+}
+
+// retire ends the poller's turn as a worker.
+func (q *recoveryQueue) retire() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.freeWorkers++
+	q.wakeWorker(time.Now())
+}
+
+// work is the goroutine of a worker that wakeWorker has started. It completes batches as long as it is needed.
+func (q *recoveryQueue) work() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.isWorkerDue = false
+	for now := time.Now(); q.hasWork(now); now = time.Now() {
+		if q.isRoundDue && q.waiting.signatures < signaturesPerPass() {
+			break
+		}
+		batch := q.takeBatch(now, q.nextPasses())
+		q.wakeWorker(now)
+		q.mu.Unlock()
+		q.complete(batch)
+		q.mu.Lock()
+	}
+	q.freeWorkers++
+}
+
+// nextPasses returns the length of the next batch: the passes that the queue fills, but only a part of a long queue. The
+// caller holds q.mu.
+func (q *recoveryQueue) nextPasses() int {
+	filled := max(1, q.waiting.signatures/signaturesPerPass())
+	return min(filled, max(usualPasses, filled/(2*usualPasses)), maxPasses)
+}
+
+// takeBatch removes the next recovery batch from the queue, which fixes its place in the order. The caller holds q.mu.
+func (q *recoveryQueue) takeBatch(now time.Time, passes int) *recoveryBatch {
+	batch := new(recoveryBatch)
+	batch.overdue, batch.requests = q.waiting.take(now, q.allowed-q.passed, passes*signaturesPerPass())
+	batch.units = forwardedUnits(batch.requests)
+	q.passed += batch.units
+	q.waiting.unitsAhead += batch.units
+	q.underWay = append(q.underWay, batch)
+	return batch
+}
+
+// complete recovers a batch's senders, and passes the batch on. If an earlier one is still under way, that one's worker
+// passes on both.
+func (q *recoveryQueue) complete(batch *recoveryBatch) {
+	recoverSenders(batch.requests)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	batch.isRecovered = true
+	if q.isPassingOn {
 		return
 	}
-	for _, p := range batch {
+	q.isPassingOn = true
+	for len(q.underWay) > 0 && q.underWay[0].isRecovered {
+		q.passOn(q.underWay[0])
+		q.underWay = slices.Delete(q.underWay, 0, 1)
+	}
+	q.isPassingOn = false
+}
+
+// passOn gives onBatch the held requests that are due, and then those of the batch that need not be held. The caller
+// holds q.mu, which is released meanwhile.
+func (q *recoveryQueue) passOn(batch *recoveryBatch) {
+	released := q.hold.takeDue(time.Now(), protocol.MaxFrameRequests)
+	requests := q.hold.keep(batch.requests)
+	if len(released) > 0 {
+		requests = append(released, requests...)
+	}
+	more := forwardedUnits(requests) - batch.units
+	q.passed += more
+	q.waiting.unitsAhead += more
+	q.mu.Unlock()
+	defer q.mu.Lock()
+
+	for _, p := range batch.overdue {
+		p.err = errWaitedTooLong
+	}
+	if len(batch.overdue) > 0 {
+		q.onBatch(batch.overdue)
+	}
+	for _, p := range requests {
 		q.origin.Number++
 		p.request.Origin = q.origin
 	}
-	recoverSenders(batch)
-	q.mu.Lock()
-	batch = batch[:len(released)+len(q.hold.keep(batch[len(released):]))]
-	units := forwardedUnits(batch)
-	q.passed += units
-	q.waiting.unitsAhead += units
-	q.mu.Unlock()
-	q.onBatch(batch)
+	if len(requests) > 0 {
+		encodeRequests(requests)
+		q.onBatch(requests)
+	}
 }
 
-// stopWorkingIfEmpty reports whether the queue is empty, except for requests that it holds. If so, the caller is no
-// longer the worker.
-func (q *recoveryQueue) stopWorkingIfEmpty() bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.hasWorker = q.hasWork(time.Now())
-	return !q.hasWorker
-}
-
-// takeBatch removes the next recovery batch from the queue, and the requests that are found overdue.
-func (q *recoveryQueue) takeBatch(now time.Time) (overdue, batch []*pendingRequest) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.waiting.take(now, q.allowed-q.passed)
-}
-
-// forwardedUnits returns the units of those requests of a recovery batch that go on to the Forwarder.
+// forwardedUnits returns the units of those requests of a recovery batch that have not failed.
 func forwardedUnits(batch []*pendingRequest) (units int64) {
 	for _, p := range batch {
-		if p.data != nil {
+		if p.err == nil {
 			units += p.units
 		}
 	}
 	return units
 }
 
-// recoverSenders recovers the senders of the batch's transactions, and sets either data or err in each request. The
-// encodings lie side by side in one buffer, so that the Forwarder can send them without a copy.
+// recoverSenders recovers the senders of the batch's transactions, and sets err in each request where that fails.
 func recoverSenders(batch []*pendingRequest) {
-	// The capacities allow for two legs in each request. owners[i] is the request that contains txs[i].
-	txs := make([]*ethtx.Tx, 0, 2*len(batch))
-	owners := make([]*pendingRequest, 0, 2*len(batch))
-	size := 0
+	txs := make([]*ethtx.Tx, 0, 32) // A usual batch stays on the stack.
 	for _, p := range batch {
-		size += p.size
-		p.hints = ethtx.PadHints(nil, len(p.request.Txs))
+		p.hints = ethtx.PadHints(p.hints[:0], len(p.request.Txs))
 		for i := range p.request.Txs {
 			tx := &p.request.Txs[i]
 			tx.Hint = ethtx.HintAt(p.hints, i)
-			txs, owners = append(txs, tx), append(owners, p)
+			txs = append(txs, tx)
 		}
 	}
-	errs := make([]error, len(txs))
-	ethtx.RecoverInParallel(txs, errs)
-	for i, err := range errs {
-		owners[i].err = cmp.Or(owners[i].err, err)
+	errs := slices.Grow(make([]error, 0, 32), len(txs))[:len(txs)]
+	ethtx.RecoverAll(txs, errs)
+	for _, p := range batch {
+		legs := len(p.request.Txs)
+		p.err, errs = cmp.Or(errs[:legs]...), errs[legs:]
+	}
+}
+
+// encodeRequests sets data in each request that has not failed. The encodings lie side by side in one buffer, so that the
+// Forwarder can send them without a copy.
+func encodeRequests(batch []*pendingRequest) {
+	size := 0
+	for _, p := range batch {
+		size += p.size
 	}
 	buffer := make([]byte, 0, size)
 	for _, p := range batch {
@@ -268,81 +307,4 @@ func recoverSenders(batch []*pendingRequest) {
 			p.data = buffer[start:]
 		}
 	}
-}
-
-var errSenderLimited = refusal.RateLimited.Because("this sender has had its share of promises")
-
-// dispatchBatch refuses the requests of a recovery batch that have failed, and passes the batch to the event loop.
-func (g *gateway) dispatchBatch(batch []*pendingRequest) {
-	now := time.Now()
-	for _, p := range batch {
-		if p.kind == protocol.KindPromise {
-			g.checkPromiseRequest(now, p)
-		}
-		if p.err != nil {
-			p.reply(nil, p.err)
-		}
-	}
-	g.node.Do(func(time.Time) { g.submitBatch(batch) })
-}
-
-// checkPromiseRequest applies the rate limit of the request's sender, and updates the metrics.
-func (g *gateway) checkPromiseRequest(now time.Time, p *pendingRequest) {
-	g.metrics.decode.Observe(now.Sub(p.arrived).Seconds())
-	p.sender = p.request.Txs[0].From
-	p.decoded = now
-	if p.err == nil && p.unlessRepeat == nil && !g.senderLimits.Allow(now, p.sender) {
-		p.unlessRepeat = errSenderLimited
-	}
-	if p.err == nil && p.unlessRepeat != nil {
-		lookUp := &protocol.Request{Kind: protocol.KindReceipt, ID: p.request.DeriveID(), AnySalt: p.request.AnySalt}
-		p.data, p.hints = protocol.AppendRequest(nil, lookUp), nil
-	}
-	if p.err != nil {
-		g.metrics.count(p.err)
-	}
-}
-
-// submitBatch hands a recovery batch to the Forwarder, and removes the batch's failed requests from the backlog. It
-// runs on the event loop.
-func (g *gateway) submitBatch(batch []*pendingRequest) {
-	g.submittedUnits += forwardedUnits(batch)
-	for _, p := range batch {
-		if p.err != nil {
-			g.backlog.remove(p.units)
-		} else {
-			g.Submit(p.arrived, p.data, p.replyTarget)
-		}
-	}
-}
-
-// forward returns the function that enqueues r. The JSON-RPC server calls such functions in the order in which the
-// client sent its calls.
-func (g *gateway) forward(ctx context.Context, r *protocol.Request) jsonrpc.Start {
-	p := newPendingRequest(ctx, r)
-	return func(reply jsonrpc.Reply) { g.enqueue(p, reply) }
-}
-
-// enqueue adds a request to the backlog and to the recovery queue.
-func (g *gateway) enqueue(p *pendingRequest, reply jsonrpc.Reply) {
-	added := g.backlog.add(p.units)
-	if !added {
-		g.metrics.count(refusal.Overloaded)
-		reply(nil, refusal.Overloaded)
-		return
-	}
-	client := ratelimit.Of(p.ctx)
-	if p.kind != protocol.KindPromise {
-		client = nil // An old query does no harm, and a long call makes queries while its client is silent.
-	}
-	now := time.Now()
-	p.arrived = g.stalls.earliestArrival(now, client.InputAge)
-	if hasTermsToFix(p.request) {
-		heard := g.lastHeartbeat.Load()
-		if p.awaitsLeader = heard == nil; heard != nil {
-			heard.fixTerms(p.request, p.arrived.Add(heard.allowance(p.arrived, now, g.hasLeader.Load())))
-		}
-	}
-	p.reply = reply
-	g.recovery.enqueue(p)
 }

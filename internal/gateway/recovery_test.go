@@ -7,7 +7,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
@@ -30,7 +32,7 @@ func nonceRequest(arrived time.Time) *pendingRequest {
 func TestOverdueRequestsAreRefusedWithoutRecovery(t *testing.T) {
 	var passed []*pendingRequest
 	queue := recoveryQueue{allowed: maxBacklog, onBatch: func(batch []*pendingRequest) { passed = append(passed, batch...) }}
-	const overdue = 3 * maxRecoveryBatch
+	const overdue = 3 * maxFresh
 	for range overdue {
 		// Recovery would fail on this transaction, with another reason.
 		request := newPendingRequest(t.Context(),
@@ -40,7 +42,7 @@ func TestOverdueRequestsAreRefusedWithoutRecovery(t *testing.T) {
 	}
 	queue.waiting.add(time.Now(), nonceRequest(time.Now().Add(time.Hour)))
 
-	queue.processBatch()
+	queue.complete(queue.takeBatch(time.Now(), maxPasses))
 	if len(passed) != overdue+1 {
 		t.Fatalf("%d of %d requests were passed on", len(passed), overdue+1)
 	}
@@ -65,7 +67,7 @@ func TestTheWaitInTheRecoveryQueueCountsTowardsTheTimeLimits(t *testing.T) {
 			h.Receive(h.now, "a", forwardertest.LeaderHeartbeat(1))
 		}
 		request := nonceRequest(h.now.Add(-time.Second))
-		recoverSenders([]*pendingRequest{request})
+		encodeRequests([]*pendingRequest{request})
 		h.submitBatch([]*pendingRequest{request})
 		h.Forwarder.Flush(h.now)
 
@@ -85,9 +87,9 @@ func TestARequestThatMayHaveWaitedThroughAStallIsNotForwarded(t *testing.T) {
 		if hasTickedSince {
 			h.Tick(time.Now().Add(time.Minute)) // The future keeps the test from missing catchUpTime.
 		}
-		h.recovery.hasWorker = true // No worker starts, so the request stays in the queue.
+		h.recovery.freeWorkers = 0 // No worker starts, so the request stays in the queue.
 		h.forward(t.Context(), &protocol.Request{Kind: protocol.KindNonce})(nil)
-		if overdue, _ := h.recovery.takeBatch(time.Now()); len(overdue) != 1 {
+		if overdue := h.recovery.takeBatch(time.Now(), 1).overdue; len(overdue) != 1 {
 			t.Errorf("with a tick since the stall %t, the request counts as new", hasTickedSince)
 		}
 	}
@@ -106,7 +108,7 @@ func TestAClientThatComesBackAfterAStallIsNotRefused(t *testing.T) {
 
 func TestARequestThatIsReadLongAfterAStallIsNotForwarded(t *testing.T) {
 	h := newHarness()
-	h.recovery.hasWorker = true // No worker starts, so the request stays in the queue.
+	h.recovery.freeWorkers = 0 // No worker starts, so the request stays in the queue.
 	isOverdue := make(chan bool, 1)
 	server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if h.stalls.ended.IsZero() {
@@ -115,7 +117,7 @@ func TestARequestThatIsReadLongAfterAStallIsNotForwarded(t *testing.T) {
 		}
 		now := time.Now()
 		h.forward(r.Context(), &protocol.Request{Kind: protocol.KindPromise})(nil)
-		overdue, _ := h.recovery.takeBatch(now)
+		overdue := h.recovery.takeBatch(now, 1).overdue
 		isOverdue <- len(overdue) == 1
 	})}
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
@@ -213,13 +215,13 @@ func TestAnHTTPConnectionEndsAfterARequestThatWaitedThroughAStall(t *testing.T) 
 
 func TestAnOldRequestIsOverdueBehindANewOne(t *testing.T) {
 	now := time.Now()
-	queue := recoveryQueue{allowed: maxBacklog, hasWorker: true} // No worker starts, so the requests stay in the queue.
+	queue := recoveryQueue{allowed: maxBacklog} // No worker starts, so the requests stay in the queue.
 	const pairs = 32
 	for range pairs {
 		queue.enqueue(nonceRequest(now))
 		queue.enqueue(nonceRequest(now.Add(-maxQueueWait)))
 	}
-	overdue, batch := queue.takeBatch(now)
+	overdue, batch := queue.waiting.take(now, maxBacklog, 2*pairs)
 	if len(overdue) != pairs || len(batch) != pairs {
 		t.Errorf("%d requests are overdue and %d go on, want %d of each", len(overdue), len(batch), pairs)
 	}
@@ -239,5 +241,50 @@ func TestARequestThatExpiredDuringAStallIsNotSent(t *testing.T) {
 	h.Flush(h.now)
 	if len(h.frames) > 0 {
 		t.Error("it was sent")
+	}
+}
+
+// Guarantees: G12.
+func TestBatchesThatAreRecoveredOutOfOrderArePassedOnInOrder(t *testing.T) {
+	var enqueued, passed []*pendingRequest
+	queue := recoveryQueue{allowed: maxBacklog, onBatch: func(batch []*pendingRequest) { passed = append(passed, batch...) }}
+	var batches []*recoveryBatch
+	for i := range 3 {
+		enqueued = append(enqueued, nonceRequest(time.Now().Add(time.Hour)))
+		queue.enqueue(enqueued[i])
+		batches = append(batches, queue.takeBatch(time.Now(), 1))
+	}
+	for _, step := range []struct{ completed, passed int }{{2, 0}, {0, 1}, {1, 3}} {
+		if queue.complete(batches[step.completed]); !slices.Equal(passed, enqueued[:step.passed]) {
+			t.Fatalf("after batch %d, %d requests are passed on, want the first %d", step.completed, len(passed), step.passed)
+		}
+	}
+	if first, last := passed[0].request.Origin, passed[2].request.Origin; last.Number != first.Number+2 {
+		t.Errorf("the origins go from %v to %v", first, last)
+	}
+}
+
+func TestWhatAPollRoundLeavesGoesWithTheNextEvenIfNothingArrives(t *testing.T) {
+	for count := 1; count <= 20*signaturesPerPass(); count++ {
+		synctest.Test(t, func(t *testing.T) {
+			var enqueued, passed []*pendingRequest
+			queue := recoveryQueue{allowed: maxBacklog, freeWorkers: 1 + count%3}
+			queue.onBatch = func(batch []*pendingRequest) { passed = append(passed, batch...) }
+			read := func() {
+				for len(enqueued) < count {
+					enqueued = append(enqueued, nonceRequest(time.Now()))
+					queue.enqueue(enqueued[len(enqueued)-1])
+				}
+			}
+			for sequel := (poll.Sequel{WantsRound: true}); sequel.WantsRound; synctest.Wait() {
+				if sequel = queue.runPollRound(read); sequel.Work != nil {
+					sequel.Work()
+				}
+			}
+			if !slices.Equal(passed, enqueued) || queue.passed != int64(count) || queue.freeWorkers != 1+count%3 {
+				t.Errorf("of %d requests, %d were passed on as %d units, and %d workers are free",
+					count, len(passed), queue.passed, queue.freeWorkers)
+			}
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
@@ -8,6 +9,8 @@ import (
 )
 
 const (
+	// maxFresh is how many requests may wait in the order of their arrival, before their clients take turns.
+	maxFresh = 512
 	// sweepInterval is how often a long-standing queue is searched for overdue requests.
 	sweepInterval = 100 * time.Millisecond
 	// agedAfter is the wait from which a request may leave out of turn. agedPerTurn units may, for each that leaves in turn.
@@ -37,6 +40,8 @@ type waitingRequests struct {
 	expressPaidUntil time.Time
 	// units is the sum over all three, and unitsAhead that of the requests which have left, and have no answer yet.
 	units, unitsAhead int64
+	// signatures is how many the requests of all three have.
+	signatures int
 	// arrivals has the requests of line in the order in which they joined it, and some that have left it.
 	arrivals []arrival
 	// agedCredit is how many units aged requests may take out of turn.
@@ -89,7 +94,8 @@ func (w *waitingRequests) add(now time.Time, p *pendingRequest) {
 	}
 	w.standing.accept(now, p.units, w.unitsAhead+w.units+p.units)
 	w.units += p.units
-	if w.line.Len() == 0 && len(w.fresh) < maxRecoveryBatch {
+	w.signatures += p.signatures()
+	if w.line.Len() == 0 && len(w.fresh) < maxFresh {
 		w.fresh = append(w.fresh, p)
 		return
 	}
@@ -151,36 +157,40 @@ func (w *waitingRequests) isSweepDue(now time.Time) bool {
 	return now.Sub(w.standing.since) >= sweepInterval && now.Sub(w.sweptAt) >= sweepInterval
 }
 
-// take removes the next recovery batch, whose last request may exceed room, and the requests that are found overdue.
-func (w *waitingRequests) take(now time.Time, room int64) (overdue, batch []*pendingRequest) {
+// take removes the next recovery batch, whose last request may exceed room, and the requests that are found overdue. The
+// batch ends at about that many signatures.
+func (w *waitingRequests) take(now time.Time, room int64, signatures int) (overdue, batch []*pendingRequest) {
 	leave := func(p *pendingRequest) {
 		w.units -= p.units
+		w.signatures -= p.signatures()
 		if p.isOverdue(now) {
 			overdue = append(overdue, p)
 			return
 		}
 		batch = append(batch, p)
 		room -= p.units
+		signatures -= p.signatures()
 	}
-	batch = make([]*pendingRequest, 0, min(w.length(), maxRecoveryBatch))
+	batch = make([]*pendingRequest, 0, min(w.length(), signatures))
 	for _, p := range w.express {
 		leave(p)
 	}
 	w.express = nil
-	if w.units <= room {
-		for _, p := range w.fresh {
-			leave(p)
-		}
-		w.fresh = nil
+	if w.units > room {
+		w.lineUp()
 	}
-	w.lineUp()
+	taken := 0
+	for ; taken < len(w.fresh) && (len(batch) == 0 || w.fresh[taken].signatures() <= signatures); taken++ {
+		leave(w.fresh[taken])
+	}
+	w.fresh = slices.Delete(w.fresh, 0, taken)
 	if w.isSweepDue(now) {
 		w.sweptAt = now
 		for _, p := range w.line.DropWhile(func(p *pendingRequest) bool { return p.isOverdue(now) }) {
 			leave(p)
 		}
 	}
-	for w.line.Len() > 0 && room > 0 && len(batch) < maxRecoveryBatch {
+	for w.line.Len() > 0 && room > 0 && signatures > 0 {
 		leave(w.pop(now))
 	}
 	if room <= 0 && w.units > reserveUnits {

@@ -73,8 +73,7 @@ func (p *port) serve(t *testing.T, limits config.Limits, method Ordered) {
 	p.address = listener.Addr().String()
 	server := &Server{Ordered: map[string]Ordered{"echo": method}, Methods: p.methods, Sockets: p.sockets, pingInterval: p.pingInterval}
 	if p.hasPoller {
-		onWake := func(handleSockets func()) { handleSockets() }
-		server.Poller, err = poll.Start(t.Context(), 100*time.Microsecond, onWake)
+		server.Poller, err = poll.Start(t.Context(), 100*time.Microsecond, nil)
 		must(t, err)
 	}
 	guard := ratelimit.NewPortGuard(limits, nil)

@@ -1,4 +1,4 @@
-// Package poll serves thousands of sockets from one thread, in rounds.
+// Package poll serves thousands of sockets in rounds, which one thread at a time makes.
 //
 // Go's own poller wakes a thread and a goroutine for every message that arrives, and each wake-up costs more than
 // parsing a request. In one round, a Poller instead checks all its sockets at once and handles those that have data. It
@@ -41,9 +41,17 @@ const (
 // A Poller tells its connections when they can be read or written.
 type Poller struct {
 	// spacing is the least time between the starts of two rounds, unless the first of them was full.
-	spacing time.Duration
-	// runRound wraps each round: see Start.
-	runRound func(handleSockets func())
+	spacing  time.Duration
+	runRound RoundRunner
+
+	// turn is held by the goroutine that makes the rounds, and guards the next four fields. Nobody waits for it.
+	turn sync.Mutex
+	// ready holds the events of the current round, and handleReady handles them.
+	ready       []unix.EpollEvent
+	handleReady func()
+	nextRoundAt time.Time
+	// isRoundOwed is the last round's Sequel.WantsRound.
+	isRoundOwed bool
 
 	mu sync.RWMutex
 	// epoll is the epoll file descriptor, or -1 once the Poller has stopped.
@@ -52,17 +60,32 @@ type Poller struct {
 	conns map[int32]*Conn
 }
 
-// Start returns a Poller that runs until ctx ends.
+// A RoundRunner wraps each round of a Poller. It must call handleSockets once.
+type RoundRunner func(handleSockets func()) Sequel
+
+// A Sequel says what is to follow the reading of a round's sockets.
+type Sequel struct {
+	// Work, if set, runs next on the round's own thread, so what was read waits for no other thread to wake.
+	Work func()
+	// IsLong lets another thread go on with the rounds while Work runs. If that thread is slow to wake, the round's own
+	// goes on after Work, as it otherwise does.
+	IsLong bool
+	// WantsRound asks for the next round as soon as the spacing allows, even if no socket is ready.
+	WantsRound bool
+}
+
+// Start returns a Poller that runs until ctx ends. runRound is optional.
 //
 // Rounds begin at least spacing apart, unless more sockets are ready than one round takes. Data that arrives at an idle
-// Poller does not wait at all. For each round the Poller calls runRound, which must call handleSockets once, and may do
-// its own work before and after.
-func Start(ctx context.Context, spacing time.Duration, runRound func(handleSockets func())) (*Poller, error) {
+// Poller does not wait at all.
+func Start(ctx context.Context, spacing time.Duration, runRound RoundRunner) (*Poller, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create a poller for sockets: %w", err)
 	}
 	p := &Poller{spacing: spacing, runRound: runRound, epoll: epoll, conns: map[int32]*Conn{}}
+	p.ready = make([]unix.EpollEvent, socketsPerRound)
+	p.handleReady = func() { p.handleInParallel(p.ready) }
 	go p.run(ctx)
 	return p, nil
 }
@@ -72,28 +95,50 @@ func Shared() (*Poller, error) { return shared()() }
 
 var shared = process.Local(func() func() (*Poller, error) {
 	return sync.OnceValues(func() (*Poller, error) {
-		return Start(context.Background(), 0, func(handleSockets func()) { handleSockets() })
+		return Start(context.Background(), 0, nil)
 	})
 })
 
-// run makes rounds until ctx ends.
+// run makes rounds until ctx ends, or until another goroutine has taken over.
 func (p *Poller) run(ctx context.Context) {
-	defer p.stop()
-	events := make([]unix.EpollEvent, socketsPerRound)
-	var ready []unix.EpollEvent
-	handleSockets := func() { p.handleInParallel(ready) }
-	for ctx.Err() == nil {
-		count, _ := unix.EpollWait(p.epoll, events, idleWaitMs) // EpollWait fails only when a signal interrupts it.
-		if count <= 0 {
-			continue
+	for p.turn.TryLock() {
+		if ctx.Err() != nil {
+			p.stop() // The turn is never given back.
+			return
 		}
-		began := time.Now()
-		ready = events[:count]
-		p.runRound(handleSockets)
-		if count < len(events) {
-			sleep(p.spacing - time.Since(began))
+		sequel := p.makeRound()
+		p.turn.Unlock()
+		if sequel.IsLong {
+			go p.run(ctx)
+		}
+		if sequel.Work != nil {
+			sequel.Work()
 		}
 	}
+}
+
+// makeRound waits for the next round, and handles its sockets. The caller holds p.turn.
+func (p *Poller) makeRound() (sequel Sequel) {
+	sleep(time.Until(p.nextRoundAt))
+	waitMs := idleWaitMs
+	if p.isRoundOwed {
+		waitMs = 0
+	}
+	count, _ := unix.EpollWait(p.epoll, p.ready[:socketsPerRound], waitMs) // It fails only when a signal interrupts it.
+	if count <= 0 && !p.isRoundOwed {
+		return Sequel{}
+	}
+	p.ready = p.ready[:max(count, 0)]
+	if count < socketsPerRound {
+		p.nextRoundAt = time.Now().Add(p.spacing)
+	}
+	if p.runRound == nil {
+		p.handleReady()
+		return Sequel{}
+	}
+	sequel = p.runRound(p.handleReady)
+	p.isRoundOwed = sequel.WantsRound
+	return sequel
 }
 
 // sleep waits in the kernel, because Go's timers wake an idle process up to a millisecond late.

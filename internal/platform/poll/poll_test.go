@@ -40,9 +40,10 @@ func await[T any](t *testing.T, what string, events <-chan T) T {
 // start returns a Poller, and a counter of its rounds.
 func start(t *testing.T) (*Poller, *atomic.Int64) {
 	rounds := new(atomic.Int64)
-	p, err := Start(t.Context(), 100*time.Microsecond, func(handleSockets func()) {
+	p, err := Start(t.Context(), 100*time.Microsecond, func(handleSockets func()) Sequel {
 		rounds.Add(1)
 		handleSockets()
+		return Sequel{}
 	})
 	must(t, err)
 	return p, rounds
@@ -274,4 +275,23 @@ func TestDrainOutlastsItsTimeoutWhileThePeerReads(t *testing.T) {
 		}
 	}()
 	must(t, c.Drain(t.Context(), silence))
+}
+
+func TestRoundsGoOnDuringLongWorkAndComeWhenTheyAreWanted(t *testing.T) {
+	secondRound, workEnded := make(chan struct{}), make(chan struct{})
+	rounds := 0
+	p, err := Start(t.Context(), 0, func(handleSockets func()) Sequel {
+		handleSockets()
+		if rounds++; rounds > 1 {
+			close(secondRound)
+			return Sequel{}
+		}
+		return Sequel{Work: func() { <-secondRound; close(workEnded) }, IsLong: true, WantsRound: true}
+	})
+	must(t, err)
+	c, peer := connect(t, p)
+	must(t, c.Watch(c.Unwatch)) // No socket is ready after the first round.
+	_, err = peer.Write([]byte("a"))
+	must(t, err)
+	await(t, "a second round", workEnded)
 }

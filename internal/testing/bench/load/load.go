@@ -112,7 +112,7 @@ func dialerOf(connection, addresses int) (dialer net.Dialer) {
 
 // Connect opens the connections, which last until ctx ends.
 func (g *Generator) Connect(ctx context.Context) (err error) {
-	if g.poller, err = poll.Start(ctx, readSpacing, func(readSockets func()) { readSockets() }); err != nil {
+	if g.poller, err = poll.Start(ctx, readSpacing, nil); err != nil {
 		return err
 	}
 	dials, failed := errgroup.WithContext(ctx)
