@@ -16,7 +16,8 @@ import (
 // rounds. A round asks one sequencer after another, until each of its questions is settled.
 
 const (
-	roundInterval = 40 * time.Millisecond
+	// A round begins once the one before has ended, but from minRoundInterval to maxRoundInterval after that one began.
+	minRoundInterval, maxRoundInterval = 5 * time.Millisecond, 40 * time.Millisecond
 	// maxQuestions bounds the questions whose callers wait.
 	maxQuestions = 2 * protocol.MaxSearches
 )
@@ -74,8 +75,13 @@ func (f *Feed) enqueue(q *question) {
 	all.isRunning = true
 	go func() {
 		for round := all.takeRound(); len(round) > 0; round = all.takeRound() {
-			go f.runRound(round)
-			time.Sleep(roundInterval)
+			running, end := context.WithTimeout(context.Background(), maxRoundInterval)
+			go func() {
+				defer end()
+				f.runRound(round)
+			}()
+			time.Sleep(minRoundInterval)
+			<-running.Done()
 		}
 	}()
 }
