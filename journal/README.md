@@ -138,6 +138,9 @@ A few terms recur:
 - [wait-once.md](wait-once.md): One thread polls a gateway's sockets, and the goroutine that delivers an event runs the
   event loop.
 - [pipeline.md](pipeline.md): The stages of a request run side by side, which halves the median and leaves the tail.
+- [recovery-overlaps.md](recovery-overlaps.md): The thread that has read some requests recovers their senders, while another
+  goes on reading.
+- [gateway-garbage.md](gateway-garbage.md): A gateway reuses the memory of a call, so that it seldom collects garbage.
 - [tail.md](tail.md): The slowest requests wait for fresh memory, and for threads that queue beside idle cores.
 - [load-generator.md](load-generator.md): The load is signed ahead, and its pacers stand in for each other.
 - [memory-and-ticks.md](memory-and-ticks.md): Empty tables and spare heap took the memory. The slowest threads wait behind chains.

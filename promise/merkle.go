@@ -40,7 +40,11 @@ func (t Tree) Root() common.Hash { return t[len(t)-1] }
 
 // Proof returns the siblings on the path from leaf i to the root. The argument leaves is the number of leaves in t.
 func (t Tree) Proof(i, leaves int) []common.Hash {
-	proof := make([]common.Hash, 0, 8)
+	return t.AppendProof(make([]common.Hash, 0, 8), i, leaves)
+}
+
+// AppendProof appends to proof what Proof returns.
+func (t Tree) AppendProof(proof []common.Hash, i, leaves int) []common.Hash {
 	for width := leaves; width > 1; width = (width + 1) / 2 {
 		if sibling := i ^ 1; sibling < width {
 			proof = append(proof, t[sibling])

@@ -62,7 +62,7 @@ func readBundle(
 	}
 	bundle := params[0]
 	r = &protocol.Request{Kind: protocol.KindPromise, TakesLess: true}
-	r.Txs, err = readTransactions(rules, bundle.GetArray("txs"))
+	r.Txs, err = readTransactions(rules, bundle.GetArray("txs"), nil, new([]byte))
 	if err != nil {
 		return nil, false, err
 	}

@@ -72,6 +72,8 @@ type replyTarget struct {
 	ctx     context.Context
 	kind    protocol.RequestKind
 	request *protocol.Request
+	// call, if it is set, holds the request, and stands for its receipt in the reply.
+	call *reusedCall
 	// isPayment is set if a wallet asks for a promise. A wallet takes each success for one more payment, so a promise
 	// that another call has won must not look like a success.
 	isPayment bool

@@ -62,12 +62,14 @@ func (g *gateway) server() *jsonrpc.Server {
 
 // promiseMethod implements keelhaul_promise.
 func (g *gateway) promiseMethod(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
-	r := protocol.Request{TakesLess: true}
+	call := g.newReusedCall()
+	call.request.TakesLess = true
 	rules := g.node.Net.Current()
-	if err := readPromiseRequest(rules, params, &r); err != nil {
+	if err := readPromiseRequest(rules, params, &call.request, &call.raw); err != nil {
 		return g.refuseUnder(rules, err)
 	}
-	return g.forward(ctx, &r), nil
+	call.pending.begin(ctx, &call.request).call = call
+	return func(reply jsonrpc.Reply) { g.enqueue(&call.pending, reply) }, nil
 }
 
 // receiptMethod implements keelhaul_getReceipt.

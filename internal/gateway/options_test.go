@@ -22,7 +22,7 @@ func TestEveryOptionReachesTheBookOrIsRefused(t *testing.T) {
 	entrances := map[string]func([]*fastjson.Value) (*protocol.Request, error){
 		"keelhaul_promise": func(params []*fastjson.Value) (*protocol.Request, error) {
 			r := &protocol.Request{TakesLess: true}
-			return r, readPromiseRequest(rules, params, r)
+			return r, readPromiseRequest(rules, params, r, new([]byte))
 		},
 		"eth_sendBundle": func(params []*fastjson.Value) (*protocol.Request, error) {
 			r, _, err := readBundle(rules, params, time.Now(), 0)

@@ -48,7 +48,7 @@ func (r *outcomeReader) replyTo(ended *forwarder.Result[replyTarget]) (any, erro
 	if ended.Tag.unlessRepeat != nil {
 		kind = protocol.KindReceipt
 	}
-	result, err := r.read(kind, &ended.Outcome, ended.Batches)
+	result, err := r.read(kind, &ended.Outcome, ended.Batches, ended.Tag.call)
 	switch {
 	case kind == protocol.KindNonce && ended.Outcome.Refusal == refusal.SenderRecovering:
 		return ended.Outcome.NextNonce(), err
@@ -110,9 +110,9 @@ func (g *gateway) answerWith(ctx context.Context, earlier *resolver.Search) (any
 	return nil, refusal.PromiseBroken.Because("the request was admitted as promise %d", earlier.Promise.Sequence)
 }
 
-// read returns the result or the error with which to answer a request of the given kind.
+// read returns the result or the error with which to answer a request of the given kind. call may be nil.
 func (r *outcomeReader) read(
-	kind protocol.RequestKind, o *protocol.Outcome, batches []protocol.SignedBatch,
+	kind protocol.RequestKind, o *protocol.Outcome, batches []protocol.SignedBatch, call *reusedCall,
 ) (any, error) {
 	switch {
 	case o.Refusal == refusal.OutcomeUnknown && kind != protocol.KindPromise:
@@ -130,7 +130,11 @@ func (r *outcomeReader) read(
 	case int(o.Batch) >= len(batches):
 		return nil, errUnreadableAnswer
 	}
-	return r.receipt(o, &batches[o.Batch])
+	if call != nil {
+		return call, r.readReceipt(&call.receipt, o, &batches[o.Batch])
+	}
+	receipt := new(promise.Receipt)
+	return receipt, r.readReceipt(receipt, o, &batches[o.Batch])
 }
 
 // refusal returns the error for a refused request, with the details that help the client to correct the request.
@@ -184,9 +188,9 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 	return o.Refusal
 }
 
-// receipt builds the receipt for an outcome's promise. The Merkle proof is derived from the batch's tree, or is taken
-// from the outcome if the batch came without its tree.
-func (r *outcomeReader) receipt(o *protocol.Outcome, signed *protocol.SignedBatch) (*promise.Receipt, error) {
+// readReceipt builds the receipt for an outcome's promise, and reuses its slices. The Merkle proof is derived from the
+// batch's tree, or is taken from the outcome if the batch came without its tree.
+func (r *outcomeReader) readReceipt(receipt *promise.Receipt, o *protocol.Outcome, signed *protocol.SignedBatch) error {
 	if signed != r.batch {
 		r.batch = signed
 		r.tree = slices.Grow(r.tree[:0], len(signed.Tree)/common.HashLength)
@@ -194,20 +198,20 @@ func (r *outcomeReader) receipt(o *protocol.Outcome, signed *protocol.SignedBatc
 			r.tree = append(r.tree, common.Hash(flat))
 		}
 	}
-	receipt := &promise.Receipt{Batch: signed.Batch, Signature: signed.Signature}
+	receipt.Batch, receipt.Signature = signed.Batch, signed.Signature
 	in := wire.Reader{Rest: o.Statement}
 	in.Statement(&receipt.Promise, o.Sequence())
 	leaf := uint64(o.Sequence() - signed.Batch.FirstSequence)
 	leaves := int(signed.Batch.Count)
 	switch {
 	case in.Err != nil || leaf >= uint64(leaves):
-		return nil, errUnreadableAnswer
+		return errUnreadableAnswer
 	case len(r.tree) == 0:
-		receipt.Proof = o.Proof
+		receipt.Proof = append(receipt.Proof[:0], o.Proof...)
 	case len(r.tree) == promise.TreeSize(leaves):
-		receipt.Proof = r.tree.Proof(int(leaf), leaves)
+		receipt.Proof = r.tree.AppendProof(receipt.Proof[:0], int(leaf), leaves)
 	default:
-		return nil, errUnreadableAnswer
+		return errUnreadableAnswer
 	}
-	return receipt, nil
+	return nil
 }

@@ -17,8 +17,8 @@ import (
 )
 
 // readPromiseRequest reads the parameter of keelhaul_promise into r, and applies every rule that needs neither state
-// nor cryptography. r has the default of TakesLess, and is otherwise zero.
-func readPromiseRequest(rules *genesis.Genesis, params []*fastjson.Value, r *protocol.Request) (err error) {
+// nor cryptography. r has the default of TakesLess, and is otherwise zero. The transactions are appended to raw.
+func readPromiseRequest(rules *genesis.Genesis, params []*fastjson.Value, r *protocol.Request, raw *[]byte) (err error) {
 	if len(params) != 1 || params[0].Type() != fastjson.TypeObject {
 		return refusal.Malformed.Because("the method takes one object, with txs and optionally %s", optionNames)
 	}
@@ -32,7 +32,7 @@ func readPromiseRequest(rules *genesis.Genesis, params []*fastjson.Value, r *pro
 	if err != nil {
 		return err
 	}
-	r.Txs, err = readTransactions(rules, params[0].GetArray("txs"))
+	r.Txs, err = readTransactions(rules, params[0].GetArray("txs"), r.Txs, raw)
 	if err != nil {
 		return err
 	}
@@ -180,21 +180,26 @@ func readPositive(name string, v *fastjson.Value) (uint64, error) {
 }
 
 // readTransactions parses a request's signed transactions, and checks each against its chain's rules. It does not
-// recover their senders.
-func readTransactions(rules *genesis.Genesis, values []*fastjson.Value) ([]ethtx.Tx, error) {
+// recover their senders. It reuses the memory of txs, and appends their bytes to buffer.
+func readTransactions(rules *genesis.Genesis, values []*fastjson.Value, txs []ethtx.Tx, buffer *[]byte) ([]ethtx.Tx, error) {
 	if len(values) == 0 {
 		return nil, refusal.Malformed.Because("txs is a list of 1 to %d signed transactions", promise.MaxLegs)
 	}
 	if len(values) > promise.MaxLegs {
 		return nil, refusal.TooLarge.Because("the request has %d transactions", len(values))
 	}
-	txs := make([]ethtx.Tx, len(values))
+	size := 0
+	for _, v := range values {
+		size += len(v.GetStringBytes()) / 2
+	}
+	txs, *buffer = slices.Grow(txs[:0], len(values))[:len(values)], slices.Grow(*buffer, size)
 	for i, v := range values {
-		raw, ok := jsonrpc.Bytes(v)
+		raw, ok := jsonrpc.AppendBytes((*buffer)[len(*buffer):], v)
 		if !ok {
 			return nil, refusal.Malformed.Because("txs[%d] is not 0x-hex", i)
 		}
-		if err := parseTransaction(rules, &txs[i], raw, "txs", i); err != nil {
+		*buffer = (*buffer)[:len(*buffer)+len(raw)]
+		if err := parseTransaction(rules, &txs[i], slices.Clip(raw), "txs", i); err != nil {
 			return nil, err
 		}
 	}

@@ -42,7 +42,7 @@ func withOption(option string) string {
 
 // read decodes the parameters of a keelhaul_promise call and recovers the senders, as a gateway does.
 func read(params string) (r protocol.Request, err error) {
-	if err = readPromiseRequest(defaults, fastjson.MustParse(params).GetArray(), &r); err != nil {
+	if err = readPromiseRequest(defaults, fastjson.MustParse(params).GetArray(), &r, new([]byte)); err != nil {
 		return r, err
 	}
 	e := newPendingRequest(context.Background(), &r)

@@ -71,6 +71,10 @@ type Start func(reply Reply)
 // result that has a method AppendJSON([]byte) []byte is encoded by that method instead of encoding/json.
 type Reply func(result any, err error)
 
+// A Reusable is a result whose memory its method wants back. Release is called at most once, after the result has been
+// encoded for the last time.
+type Reusable interface{ Release() }
+
 // A Server is an http.Handler for a set of methods. Its fields must not be modified once it serves.
 type Server struct {
 	Methods Methods
@@ -152,11 +156,14 @@ func (p Params) Any() []any {
 
 // Bytes decodes a parameter of an Ordered method that is a hex string with the prefix 0x. The result is newly
 // allocated, so the method may keep it.
-func Bytes(v *fastjson.Value) (data []byte, ok bool) {
+func Bytes(v *fastjson.Value) (data []byte, ok bool) { return AppendBytes(nil, v) }
+
+// AppendBytes appends to b what Bytes returns.
+func AppendBytes(b []byte, v *fastjson.Value) (data []byte, ok bool) {
 	text := v.GetStringBytes()
 	if len(text) < 2 || string(text[:2]) != "0x" {
 		return nil, false
 	}
-	data, err := hex.AppendDecode(nil, text[2:])
+	data, err := hex.AppendDecode(b, text[2:])
 	return data, err == nil
 }

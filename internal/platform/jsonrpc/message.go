@@ -177,6 +177,9 @@ func (m *message) appendAnswer(b []byte) []byte {
 // dropResults frees the results of a message whose answer has been encoded. The client is charged for only one copy.
 func (m *message) dropResults() {
 	for i := range m.calls {
+		if reusable, ok := m.calls[i].result.(Reusable); ok {
+			reusable.Release()
+		}
 		m.calls[i].result = nil
 	}
 }

@@ -37,6 +37,8 @@ var errNeedsGoroutine = errors.New("the next step could hold up the poller")
 type input struct {
 	// buffer holds the bytes that have been read and not yet decoded. It is nil while the socket is idle.
 	buffer *bytes.Buffer
+	// unread reads the header of a WebSocket frame from buffer. It is a field so that it need not be allocated.
+	unread bytes.Reader
 	// reads counts the reads since the poller last found the connection readable.
 	reads int
 
@@ -155,7 +157,9 @@ func (k *socket) step(onPoller bool) error {
 	if in.buffer == nil {
 		return k.readMore(onPoller)
 	}
-	unread := bytes.NewReader(in.buffer.Bytes())
+	unread := &in.unread
+	unread.Reset(in.buffer.Bytes())
+	defer unread.Reset(nil) // An idle socket must keep no buffer alive.
 	header, err := ws.ReadHeader(unread)
 	if err == io.EOF || err == io.ErrUnexpectedEOF {
 		return k.readMore(onPoller)

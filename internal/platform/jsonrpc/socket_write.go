@@ -56,6 +56,7 @@ func (k *socket) writeInline(m *message) bool {
 	if frame.Len() > maxWriteBytes {
 		return false
 	}
+	m.dropResults()
 	if frame.Len() == 0 || k.ctx.Err() != nil {
 		return true
 	}
