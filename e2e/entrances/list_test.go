@@ -35,7 +35,8 @@ var methodsByParams = map[string]string{
 	`"latest","0x0"`:              `eth_getTransactionByBlockNumberAndIndex eth_getUncleByBlockNumberAndIndex`,
 	hash + `,true`:                `eth_getBlockByHash`,
 	hash + `,"0x0"`:               `eth_getTransactionByBlockHashAndIndex eth_getUncleByBlockHashAndIndex`,
-	`"quay","eth_getBlockByNumber",["latest",true]`: `keelhaul_readChain`,
+	`"quay","eth_getBlockByNumber",["latest",true]`:    `keelhaul_readChain`,
+	`{},"eth_call",[{"to":` + address + `},"pending"]`: `keelhaul_atPending`,
 
 	`"newHeads"`: `eth_subscribe`,
 	`"promises"`: `keelhaul_subscribe keelhaul_getEvents keelhaul_getFullPages`,
@@ -43,7 +44,7 @@ var methodsByParams = map[string]string{
 	`"latest"`: `eth_getBlockReceipts eth_getBlockTransactionCountByNumber eth_getHeaderByNumber
 		eth_getUncleCountByBlockNumber keelhaul_getSettlementBlock`,
 	hash: `eth_getBlockTransactionCountByHash eth_getHeaderByHash eth_getUncleCountByBlockHash eth_getRawTransactionByHash
-		eth_getTransactionByHash eth_getTransactionReceipt keelhaul_findPromise keelhaul_getLegBlock keelhaul_getPending
+		eth_getTransactionByHash eth_getTransactionReceipt keelhaul_findPromise keelhaul_getLegBlock
 		keelhaul_getReceipt keelhaul_getTransactionStatus keelhaul_isLatestPayment`,
 	`"0x1"`: `eth_getFilterChanges eth_getFilterLogs eth_uninstallFilter eth_unsubscribe keelhaul_unsubscribe
 		keelhaul_getFinalBlock keelhaul_getPromiseLog keelhaul_getVerdict keelhaul_getVerdicts keelhaul_hasReached keelhaul_isIndexedFrom`,

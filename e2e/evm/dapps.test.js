@@ -5,7 +5,7 @@ import { readFileSync } from 'node:fs'
 import { describe, test } from 'node:test'
 import { promisify } from 'node:util'
 import * as ethers from 'ethers'
-import { createWalletClient, encodeFunctionData, getContract, http, publicActions, toHex } from 'viem'
+import { createWalletClient, encodeFunctionData, getContract, getContractAddress, http, publicActions, toHex } from 'viem'
 import { generatePrivateKey, mnemonicToAccount, privateKeyToAccount } from 'viem/accounts'
 import { compile } from '../../contracts/test/compile.js'
 
@@ -103,6 +103,33 @@ describe('an EVM chain', { concurrency: true }, () => {
       assert.deepEqual([blockNumber, transactionIndex], [leg.blockNumber, leg.position])
       assert.equal(await tokens[i].read.balanceOf([partnerOf(i)]), 10n)
     }
+  })
+
+  test('pending has what others were just promised, for reads and for estimates', async () => {
+    const [owner, reader] = [connect('quay', account(6)), connect('quay', account(7))]
+    const pending = { blockTag: 'pending' }
+    const address = getContractAddress({ from: owner.account.address, nonce: 0n })
+    const token = getContract({ abi: Token.abi, address, client: { public: reader, wallet: owner } })
+    const hashes = [await owner.deployContract({ abi: Token.abi, bytecode: `0x${Token.evm.bytecode.object}` })]
+    assert.ok(await reader.getCode({ address, ...pending }))
+    assert.equal(await reader.getTransactionCount({ address, ...pending }), 1)
+    assert.equal(BigInt(await reader.getStorageAt({ address, slot: '0x2', ...pending })), 1000n)
+
+    // Each transfer reverts without the legs before it, or needs other gas.
+    const spender = getContract({ abi: Token.abi, address, client: reader })
+    for (let sent = 1n; sent <= 8n; sent++) {
+      hashes.push(await token.write.approve([reader.account.address, 1n]))
+      hashes.push(await spender.write.transferFrom([owner.account.address, friend, 1n]))
+      assert.equal(await token.read.balanceOf([friend], pending), sent)
+      const logs = await token.getEvents.Transfer({ to: friend }, { fromBlock: 'earliest', toBlock: 'pending' })
+      assert.deepEqual([logs.length, logs.at(-1).transactionHash], [Number(sent), hashes.at(-1)])
+    }
+    await assert.rejects(spender.simulate.transferFrom([owner.account.address, friend, 1n], pending), /ERC20InsufficientAllowance/)
+    const balance = await reader.getBalance({ address: owner.account.address, ...pending })
+
+    const receipts = await Promise.all(hashes.map((hash) => owner.waitForTransactionReceipt({ hash })))
+    assert.deepEqual(new Set(receipts.map((receipt) => receipt.status)), new Set(['success']))
+    assert.equal(await reader.getBalance(owner.account), balance)
   })
 
   test('a transaction that reverts has kept its promise', async () => {

@@ -971,7 +971,7 @@ The command removes the last three from a bug that is no longer open.
 | 2123 | [A payout was called not made if its tag had been through JSON](2123-a-payout-was-called-not-made-if-its.md) | fixed |
 | 2124 | [A wallet that pads its gas got one promise in each slot](2124-a-wallet-that-pads-its-gas-got-one.md) | fixed |
 | 2125 | [Without an oracle, a late request stops its sender for 10 s](2125-without-an-oracle-a-late-request-stops-its.md) | partly fixed |
-| 2126 | [An estimate that waits gets its wallet's next transaction refused](2126-an-estimate-that-waits-gets-its-wallets-next.md) | open |
+| 2126 | [An estimate that waits gets its wallet's next transaction refused](2126-an-estimate-that-waits-gets-its-wallets-next.md) | fixed |
 | 2127 | [Small points in which the manual was untrue or silent](2127-small-points-in-which-the-manual-was-untrue.md) | fixed |
 | 2140 | [A successor owed a penalty again that it had prepaid](2140-repeated-penalty-becomes-a-debt.md) | fixed |
 | 2141 | [Eight addresses could keep others' long reports out of the record](2141-eight-addresses-keep-long-reports-out.md) | fixed |

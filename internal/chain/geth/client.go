@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
@@ -163,6 +164,12 @@ var ErrBehind = errors.New("geth lacks a block")
 func (c Client) ReadPending(ctx context.Context, method string, params ...any) (result json.RawMessage, err error) {
 	err = c.Call(ctx, &result, "eth_atPending", method, params)
 	return result, err
+}
+
+// PendingLogs returns the logs that some criteria select, from a block up to the end of the state at "pending".
+func (c Client) PendingLogs(ctx context.Context, from hexutil.Uint64, criteria any) (logs json.RawMessage, err error) {
+	err = c.Call(ctx, &logs, "eth_pendingLogs", from, criteria)
+	return logs, err
 }
 
 // Read calls a method, provided that geth's chain includes a block. One batch makes the check and the call, so both reach

@@ -8,7 +8,6 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
-	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -60,22 +59,6 @@ func (s *State) Digest() common.Hash { return s.accounts.Digest() }
 func (s *State) FinalGain() (gain uint256.Int) {
 	s.withoutBlocks(slices.Concat(s.sealed[s.final-s.FirstInMemory()+1:], s.unsealed), func() { gain = s.accounts.Gain() })
 	return gain
-}
-
-// PendingLegs are those of an EVM chain's block that is not shown yet.
-type PendingLegs struct {
-	Block promise.BlockNumber
-	Legs  []blockstore.Leg
-}
-
-// UnshownLegs returns the legs of each block after the last shown one.
-func (s *State) UnshownLegs() (open []PendingLegs) {
-	for _, b := range slices.Concat(s.sealed, s.unsealed) {
-		if b.Header.Number > s.shown {
-			open = append(open, PendingLegs{b.Header.Number, b.legs})
-		}
-	}
-	return open
 }
 
 // KnowsLatestPayment reports whether the state remembers a sender's latest final transaction.

@@ -64,8 +64,8 @@ func (t *blockTag) parse(text string) error {
 	return err
 }
 
-// among returns the head that the tag names, if it names one. A nil tag means "latest". So does "pending", because legs
-// are private until their block is sealed.
+// among returns the head that the tag names, if it names one. A nil tag means "latest". So does "pending" here, because
+// a block's transactions are private until it is shown.
 func (t *blockTag) among(h heads) (number promise.BlockNumber, isHead bool) {
 	if t.isLatest() {
 		return h.latest, true

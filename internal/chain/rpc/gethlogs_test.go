@@ -69,7 +69,7 @@ func newGethReadsRig(t *testing.T) *gethReadsRig {
 			return &machine.Progress{CaughtUp: true, Shown: r.Sealed(), Final: 1, ProvenAt: time.Now().Add(time.Hour)}
 		},
 	}
-	r.methods = a.methodsWithGeth(r.geth.Client)
+	r.methods = a.methodsWithGeth(r.engine)
 	return r
 }
 

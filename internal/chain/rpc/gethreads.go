@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,7 +29,8 @@ import (
 // are. So the chain decides which block a tag names, and whether geth is fit to answer. No other method reaches geth.
 type gethReads struct {
 	*api
-	client geth.Client
+	engine *geth.Engine
+	client geth.Client // is the engine's
 	// costly limits the reads that run the EVM or search logs, so that they leave geth the cores to execute blocks.
 	costly *fairqueue.Queue
 	// receipts and logCounts are by a block's hash, for the blocks whose receipts a search of logs has read.
@@ -37,8 +39,8 @@ type gethReads struct {
 }
 
 // methodsWithGeth returns the methods of an EVM chain.
-func (a *api) methodsWithGeth(client geth.Client) jsonrpc.Methods {
-	r := &gethReads{api: a, client: client, costly: fairqueue.NewQueue(max(1, runtime.NumCPU()/4))}
+func (a *api) methodsWithGeth(engine *geth.Engine) jsonrpc.Methods {
+	r := &gethReads{api: a, engine: engine, client: engine.Client, costly: fairqueue.NewQueue(max(1, runtime.NumCPU()/4))}
 	r.receipts, r.logCounts = lru.NewCache[common.Hash, []encodedReceipt](keptReceipts), lru.NewCache[common.Hash, uint64](maxLogBlocks)
 	a.geth = r
 	methods := a.methods()
@@ -47,14 +49,14 @@ func (a *api) methodsWithGeth(client geth.Client) jsonrpc.Methods {
 		"eth_getTransactionByHash":    r.ofTransaction("eth_getTransactionByHash"),
 		"eth_getTransactionReceipt":   r.ofTransaction("eth_getTransactionReceipt"),
 		"eth_getRawTransactionByHash": r.rawTransaction,
-		"keelhaul_getPending":         r.pending,
+		"keelhaul_atPending":          atPending(methods),
 	})
 	for name, blockAt := range map[string]int{
 		"eth_getBalance": 1, "eth_getTransactionCount": 1, "eth_getCode": 1, "eth_getStorageAt": 2,
 	} {
-		methods[name] = r.ofState(r.read, name, blockAt)
+		methods[name] = r.ofState(asIs, name, blockAt)
 	}
-	methods["eth_call"] = r.ofState(r.execute, "eth_call", 1)
+	methods["eth_call"] = r.ofState(r.inTurn, "eth_call", 1)
 	methods["eth_estimateGas"] = r.ofSendable("eth_estimateGas", func(result []byte) (gas hexutil.Uint64, err error) {
 		err = json.Unmarshal(result, &gas)
 		return gas, err
@@ -69,7 +71,7 @@ func (a *api) methodsWithGeth(client geth.Client) jsonrpc.Methods {
 		}
 		return list.GasUsed, nil
 	})
-	methods["eth_getProof"] = r.ofState(r.execute, "eth_getProof", 2)
+	methods["eth_getProof"] = r.ofState(r.inTurn, "eth_getProof", 2)
 	for pattern := range a.blockMethods() {
 		method := r.ofBlock(fmt.Sprintf(pattern, "Number"))
 		methods[fmt.Sprintf(pattern, "Number")], methods[fmt.Sprintf(pattern, "Hash")] = byNumber(method), byHash(method)
@@ -77,7 +79,7 @@ func (a *api) methodsWithGeth(client geth.Client) jsonrpc.Methods {
 	return methods
 }
 
-// A gethRead is gethReads.read or gethReads.execute.
+// A gethRead calls a method of the engine, on the state after a shown block.
 type gethRead func(ctx context.Context, shown promise.BlockNumber, method string, params ...any) (jsonrpc.Encoded, error)
 
 // read calls a method of a geth that holds a shown block.
@@ -86,16 +88,24 @@ func (r *gethReads) read(ctx context.Context, shown promise.BlockNumber, method 
 	if err != nil {
 		return nil, err
 	}
-	var result json.RawMessage
-	fairqueue.Wait(ctx, func() {
-		result, err = r.client.Read(ctx, geth.BlockID{Number: hexutil.Uint64(shown), Hash: b.Hash}, method, params...)
+	return r.pass(ctx, func() (json.RawMessage, error) {
+		return r.client.Read(ctx, geth.BlockID{Number: hexutil.Uint64(shown), Hash: b.Hash}, method, params...)
 	})
+}
+
+// pass makes a call of the engine, and returns its outcome as a client should get it.
+func (r *gethReads) pass(ctx context.Context, call func() (json.RawMessage, error)) (jsonrpc.Encoded, error) {
+	var result json.RawMessage
+	var err error
+	fairqueue.Wait(ctx, func() { result, err = call() })
 	answered, isAnswer := errors.AsType[*geth.Error](err)
 	switch {
 	case err == nil:
 		return jsonrpc.Encoded(result), nil
-	case !isAnswer || answered.Message == "transaction indexing is in progress":
+	case !isAnswer || answered.Code == engineapi.CodeNotReady || answered.Message == "transaction indexing is in progress":
 		return nil, r.errGethAway()
+	case answered.Code == engineapi.CodeTooManyLogs:
+		return nil, refusal.TooLarge.Because("the pending legs have too many such logs; name fewer addresses or topics")
 	}
 	passed := &jsonrpc.Error{Code: answered.Code, Message: answered.Message}
 	if passed.Code == rpcclient.CodeReverted {
@@ -136,8 +146,9 @@ func withBlock(p jsonrpc.Params, index int, number promise.BlockNumber) []any {
 	return params
 }
 
-// ofState returns a method that reads the state after the block which its parameter at that index selects.
-func (r *gethReads) ofState(read gethRead, name string, blockAt int) jsonrpc.Method {
+// ofState returns a method that reads the state after the block which its parameter at that index selects. limit is
+// asIs or inTurn.
+func (r *gethReads) ofState(limit func(gethRead) gethRead, name string, blockAt int) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		var which *blockTag
 		if blockAt < len(p) {
@@ -145,11 +156,17 @@ func (r *gethReads) ofState(read gethRead, name string, blockAt int) jsonrpc.Met
 				return nil, refusal.Malformed.Because("parameter %d: %.200s", blockAt+1, err)
 			}
 		}
+		if which.isPending() && slices.Contains(pendingMethods, name) {
+			if err := r.awaitPending(ctx); err != nil {
+				return nil, err
+			}
+			return limit(r.readPending)(ctx, 0, name, withBlock(p, blockAt, 0)...)
+		}
 		number, err := r.resolveShown(ctx, which)
 		if err != nil {
 			return nil, err
 		}
-		return read(ctx, number, name, withBlock(p, blockAt, number)...)
+		return limit(r.read)(ctx, number, name, withBlock(p, blockAt, number)...)
 	}
 }
 
@@ -165,7 +182,7 @@ func (r *gethReads) ofSendable(name string, gasOf func(result []byte) (hexutil.U
 		if _, err := r.checkAsSent(&t); err != nil {
 			return nil, apitypes.WithGethMessage(err)
 		}
-		result, err := r.ofState(r.execute, name, 1)(ctx, p)
+		result, err := r.ofState(r.inTurn, name, 1)(ctx, p)
 		if err != nil {
 			return nil, err
 		}
@@ -251,9 +268,18 @@ func (r *gethReads) shows(ctx context.Context, id geth.BlockID) (bool, error) {
 // errReadTimeout has the code and the words of geth's own error.
 var errReadTimeout = &jsonrpc.Error{Code: -32000, Message: fmt.Sprintf("execution aborted (timeout = %v)", engineapi.ReadTimeout)}
 
-// execute is read for a method that runs the EVM. It waits for its turn among the costly reads. The turn ends after
-// engineapi.ReadTimeout, which geth itself applies only to eth_call.
-func (r *gethReads) execute(ctx context.Context, shown promise.BlockNumber, method string, params ...any) (result jsonrpc.Encoded, err error) {
+func asIs(read gethRead) gethRead { return read }
+
+// inTurn returns a read for a method that runs the EVM.
+func (r *gethReads) inTurn(read gethRead) gethRead {
+	return func(ctx context.Context, shown promise.BlockNumber, method string, params ...any) (jsonrpc.Encoded, error) {
+		return r.execute(ctx, func(ctx context.Context) (jsonrpc.Encoded, error) { return read(ctx, shown, method, params...) })
+	}
+}
+
+// execute makes a read once it has its turn among the costly ones. The turn ends after engineapi.ReadTimeout, which the engine
+// itself applies only to eth_call.
+func (r *gethReads) execute(ctx context.Context, read func(context.Context) (jsonrpc.Encoded, error)) (result jsonrpc.Encoded, err error) {
 	err = r.costly.Do(ctx, func() error {
 		limited, cancel := context.WithTimeout(ctx, engineapi.ReadTimeout)
 		defer cancel()
@@ -265,7 +291,7 @@ func (r *gethReads) execute(ctx context.Context, shown promise.BlockNumber, meth
 			_, err := r.client.BlockAt(probing, "latest")
 			wasWorking.Store(err == nil)
 		}).Stop()
-		result, err = r.read(limited, shown, method, params...)
+		result, err = read(limited)
 		if err != nil && limited.Err() != nil && ctx.Err() == nil && wasWorking.Load() {
 			return errReadTimeout
 		}

@@ -11,19 +11,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	. "github.com/keelhaul/keelhaul/internal/chain/chaintest"
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
-	"github.com/keelhaul/keelhaul/internal/chain/machine"
-	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
-	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 )
 
 // callMockGeth makes a costly read of a geth that has block 0. answer gives the member of the answer to that read.
@@ -47,7 +42,7 @@ func callMockGeth(ctx context.Context, t *testing.T, isPaused bool, answer func(
 	reads.client = geth.Client{URL: server.URL, JWTFile: os.DevNull}
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
-	_, err = reads.execute(ctx, 0, "eth_createAccessList")
+	_, err = reads.inTurn(reads.read)(ctx, 0, "eth_createAccessList")
 	return err
 }
 
@@ -96,13 +91,4 @@ func TestAPausedGethIsNoFaultOfTheCall(t *testing.T) {
 		return ""
 	})
 	Want(t, "whether the read is unavailable", errors.Is(err, refusal.Unavailable), true)
-}
-
-func TestThePendingBalanceOfAnEVMChainCountsOpenLegs(t *testing.T) {
-	open := []machine.PendingLegs{{Block: 7, Legs: []blockstore.Leg{{From: Alice.Address, Raw: Alice.Pay(0)}, {}}}}
-	tx, _ := ethtx.Decode(Alice.Pay(0))
-	_, debit := tx.Cost(genesis.EVMBaseFee)
-	for address, balance := range map[common.Address]uint64{Carol: 1e18 + 7, Alice.Address: 1e18 - debit.Uint64()} {
-		Want(t, "the balance", pendingAfter(open, address, *genesis.Ether(1), nil, func(common.Address) accountKind { return contractAccount }).Balance[0], balance)
-	}
 }

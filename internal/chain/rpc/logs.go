@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -19,8 +20,8 @@ type logFilter struct {
 	BlockHash          *common.Hash
 }
 
-// readLogFilter returns the one parameter of a call, if it is a well-formed log filter.
-func readLogFilter(p jsonrpc.Params) (f logFilter, err error) {
+// bindLogFilter returns the one parameter of a call, if it is a well-formed log filter.
+func bindLogFilter(p jsonrpc.Params) (f logFilter, err error) {
 	if err := p.Bind(&f); err != nil {
 		return f, err
 	}
@@ -29,11 +30,20 @@ func readLogFilter(p jsonrpc.Params) (f logFilter, err error) {
 		return f, refusal.Malformed.Because("give either blockHash, or fromBlock and toBlock")
 	case !f.FromBlock.isNumberOrName() || !f.ToBlock.isNumberOrName():
 		return f, errNotANumber
-	case f.FromBlock.isPending() || f.ToBlock.isPending():
-		return f, refusal.Malformed.Because(`a pending block has no logs; use "latest"`)
 	}
 	return f, f.Check()
 }
+
+// readLogFilter is bindLogFilter for a filter of shown blocks.
+func readLogFilter(p jsonrpc.Params) (logFilter, error) {
+	f, err := bindLogFilter(p)
+	if err == nil && (f.FromBlock.isPending() || f.ToBlock.isPending()) {
+		err = errNoPendingLogs
+	}
+	return f, err
+}
+
+var errNoPendingLogs = refusal.Malformed.Because(`only eth_getLogs on an EVM chain has pending logs, if toBlock is "pending"; use "latest"`)
 
 func errReversedRange(from, to promise.BlockNumber) error {
 	return refusal.Malformed.Because("fromBlock, %d, is after toBlock, %d", from, to)
@@ -58,11 +68,16 @@ func (a *api) findLogs(ctx context.Context, q logQuery) (apitypes.FilterChanges,
 	return a.geth.searchLogs(ctx, q)
 }
 
-// logs answers eth_getLogs. Its blocks must be shown, because a later one could still get logs.
+// logs answers eth_getLogs. A block that it names by number must be shown, because a later one could still get logs.
 func (a *api) logs(ctx context.Context, p jsonrpc.Params) (any, error) {
-	f, err := readLogFilter(p)
-	if err != nil {
+	f, err := bindLogFilter(p)
+	switch {
+	case err != nil:
 		return nil, err
+	case f.ToBlock.isPending() && a.geth != nil:
+		return a.geth.logsThroughPending(ctx, &f)
+	case f.FromBlock.isPending() || f.ToBlock.isPending():
+		return nil, errNoPendingLogs
 	}
 	first, last := f.FromBlock, f.ToBlock
 	if f.BlockHash != nil {
@@ -79,6 +94,11 @@ func (a *api) logs(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if from > to {
 		return nil, errReversedRange(from, to)
 	}
+	return a.logsOfShown(ctx, &f, from, to)
+}
+
+// logsOfShown returns all logs that a filter selects in some shown blocks.
+func (a *api) logsOfShown(ctx context.Context, f *logFilter, from, to promise.BlockNumber) ([]json.RawMessage, error) {
 	found, err := a.findLogs(ctx, logQuery{f.LogCriteria, apitypes.LogPlace{Block: from}, to, maxLogBytes})
 	if err == nil && found.Next.Block <= to {
 		return nil, errTooManyLogs(from, found.Next.Block)

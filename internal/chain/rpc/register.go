@@ -24,7 +24,7 @@ type Source struct {
 
 	History        *history.History
 	CheckpointPath string
-	Geth           *geth.Client // nil on a simulated chain
+	Engine         *geth.Engine // nil on a simulated chain
 }
 
 // Register serves a chain's JSON-RPC, its final blocks and its checkpoint.
@@ -34,8 +34,8 @@ func Register(mux *http.ServeMux, s Source) {
 		history: s.History, showWait: showWait,
 	}
 	methods := a.methods()
-	if s.Geth != nil {
-		methods = a.methodsWithGeth(*s.Geth)
+	if s.Engine != nil {
+		methods = a.methodsWithGeth(s.Engine)
 	}
 	mux.Handle("/{$}", &jsonrpc.Server{Methods: a.provingCurrency(a.awaitingRepair(methods)), Unrepeatable: apitypes.ChangesFilter})
 

@@ -1,23 +1,30 @@
 package api
 
 import (
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-
-	"github.com/keelhaul/keelhaul/promise"
+	"github.com/ethereum/go-ethereum/core/types"
 )
 
-// Pending is what an EVM chain can say of a sender and a recipient after the promised legs, without running any of those.
-// A trial that ran them would reveal them before their block does.
-type Pending struct {
-	// Balance is the sender's latest one, plus the values that the legs pay it, less the most that its own legs can cost.
-	Balance hexutil.U256 `json:"balance"`
-	// AnyCall is the last block that is not shown, and has a leg that may run a contract, or 0. OwnCall is the same for
-	// the sender's legs, and Creation for a leg that creates the recipient.
-	AnyCall  promise.BlockNumber `json:"anyCall"`
-	OwnCall  promise.BlockNumber `json:"ownCall"`
-	Creation promise.BlockNumber `json:"creation"`
-	// RecipientHasCode is as of the latest block. It is false if AnyCall is 0.
-	RecipientHasCode bool `json:"recipientHasCode"`
-	// RecipientIsWallet says that it has a nonce and no code, so that nothing can create it. It too is false if AnyCall is 0.
-	RecipientIsWallet bool `json:"recipientIsWallet"`
+// A PendingLog is a log of a promised leg whose block is not shown yet. It has Ethereum's form, and no block's hash.
+type PendingLog struct {
+	Address          common.Address `json:"address"`
+	Topics           []common.Hash  `json:"topics"`
+	Data             hexutil.Bytes  `json:"data"`
+	BlockHash        *common.Hash   `json:"blockHash"`
+	BlockNumber      hexutil.Uint64 `json:"blockNumber"`
+	BlockTimestamp   hexutil.Uint64 `json:"blockTimestamp"`
+	TransactionHash  common.Hash    `json:"transactionHash"`
+	TransactionIndex hexutil.Uint   `json:"transactionIndex"`
+	LogIndex         hexutil.Uint   `json:"logIndex"`
+	Removed          bool           `json:"removed"`
+}
+
+// PendingLogOf returns a log without its block's hash.
+func PendingLogOf(l *types.Log) PendingLog {
+	return PendingLog{
+		Address: l.Address, Topics: append([]common.Hash{}, l.Topics...), Data: l.Data,
+		BlockNumber: hexutil.Uint64(l.BlockNumber), BlockTimestamp: hexutil.Uint64(l.BlockTimestamp),
+		TransactionHash: l.TxHash, TransactionIndex: hexutil.Uint(l.TxIndex), LogIndex: hexutil.Uint(l.Index),
+	}
 }

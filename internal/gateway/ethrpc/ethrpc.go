@@ -60,8 +60,7 @@ const (
 var relayedMethods = []string{
 	"eth_baseFee", "eth_blockNumber", "eth_feeHistory", "eth_gasPrice", "eth_getHeaderByHash",
 	"eth_getBlockByHash", "eth_getBlockByNumber", "eth_getBlockReceipts",
-	"eth_getBlockTransactionCountByHash", "eth_getBlockTransactionCountByNumber", "eth_getCode",
-	"eth_getHeaderByNumber", "eth_getLogs", "eth_getStorageAt",
+	"eth_getBlockTransactionCountByHash", "eth_getBlockTransactionCountByNumber", "eth_getHeaderByNumber",
 	"eth_getTransactionByBlockHashAndIndex", "eth_getTransactionByBlockNumberAndIndex", "eth_getTransactionReceipt",
 	"eth_getUncleByBlockHashAndIndex", "eth_getUncleByBlockNumberAndIndex", "eth_getUncleCountByBlockHash",
 	"eth_getUncleCountByBlockNumber",
@@ -146,6 +145,9 @@ func (e *endpoint) server() *jsonrpc.Server {
 	methods := jsonrpc.Methods{
 		"eth_getTransactionCount": e.transactionCount,
 		"eth_getBalance":          e.balance,
+		"eth_getCode":             e.stateMethod("eth_getCode", 1),
+		"eth_getStorageAt":        e.stateMethod("eth_getStorageAt", 2),
+		"eth_getLogs":             e.logs,
 		"eth_call":                e.trialMethod("eth_call", "latest"),
 		"eth_createAccessList":    e.createAccessList,
 		// A wallet estimates what it is about to send, which comes after all open promises.

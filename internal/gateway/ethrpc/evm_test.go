@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
@@ -21,13 +20,16 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
-// An idleLeader knows of no leg.
-type idleLeader struct{ Backend }
+// promised is where the legs of an idleLeader end.
+var promised = protocol.Cursor{Block: 7, Next: 3}
+
+// An idleLeader has had no leg of any sender.
+type idleLeader struct{ balanceLeader }
 
 func (idleLeader) Nonce(context.Context, int, common.Address) (uint64, error) { return 0, nil }
 
 func (idleLeader) CommitCursor(context.Context, int) (protocol.Cursor, error) {
-	return protocol.Cursor{}, nil
+	return promised, nil
 }
 
 // serveEVM returns the URL of a gateway to an EVM chain that gives these answers.
@@ -51,60 +53,68 @@ func serveEVM(t *testing.T, answers map[string]func(jsonrpc.Params) any) string 
 	return gateway.URL
 }
 
-func TestAnEVMChainKnowsWhatTheBookDoesNotOfAPendingAccount(t *testing.T) {
-	url := serveEVM(t, map[string]func(jsonrpc.Params) any{
-		"eth_getTransactionCount": func(jsonrpc.Params) any { return "0x2" },
-		"eth_getBalance":          func(jsonrpc.Params) any { return "0x9" },
-		"keelhaul_getPending":     func(jsonrpc.Params) any { return &api.Pending{Balance: hexutil.U256{2}} },
-	})
-	for _, method := range []string{"eth_getTransactionCount", "eth_getBalance"} {
+func TestAReadOfAnEVMChainAtPendingNamesTheEndOfThePromisedLegs(t *testing.T) {
+	answers := map[string]func(jsonrpc.Params) any{"keelhaul_atPending": func(p jsonrpc.Params) any {
+		var cursor protocol.Cursor
+		var method string
+		var params json.RawMessage
+		if p.Bind(&cursor, &method, &params) != nil || cursor != promised || !strings.Contains(string(params), `"pending"`) {
+			return refusal.Malformed
+		}
+		return "pending " + method
+	}}
+	tx, address := map[string]any{"to": common.Address{1}}, common.Address{1}
+	reads := map[string][]any{
+		"eth_getTransactionCount": {address}, "eth_getBalance": {address}, "eth_getCode": {address}, "eth_getStorageAt": {address, "0x0"},
+		"eth_call": {tx}, "eth_createAccessList": {tx}, "eth_estimateGas": {tx}, "eth_getLogs": nil,
+	}
+	for method := range reads {
+		answers[method] = func(jsonrpc.Params) any { return "latest " + method }
+	}
+	url := serveEVM(t, answers)
+	expect := func(tag, method string, params ...any) {
 		var got string
-		if err := jsonrpc.Call(t.Context(), url, &got, method, common.Address{1}, "pending"); got != "0x2" {
-			t.Errorf("%s gave %s and %v", method, got, err)
+		if err := jsonrpc.Call(t.Context(), url, &got, method, params...); got != tag+" "+method {
+			t.Errorf("%s%v gave %q and %v", method, params, got, err)
+		}
+	}
+	for method, params := range reads {
+		for _, tag := range []string{"pending", "latest"} {
+			if params == nil {
+				expect(tag, method, map[string]string{"toBlock": tag})
+			} else {
+				expect(tag, method, append(params, tag)...)
+			}
+		}
+	}
+	expect("pending", "eth_estimateGas", tx)
+	expect("pending", "eth_call", tx, map[string]string{"blockNumber": "pending"})
+	expect("latest", "eth_call", tx)
+}
+
+func TestAnEstimateWaitsOnlyForEtherThatTheBookLacks(t *testing.T) {
+	for value, waits := range map[string]bool{"0x0": false, "0x5": false, "0x6": true} {
+		var isShown atomic.Bool
+		url := serveEVM(t, map[string]func(jsonrpc.Params) any{
+			"eth_getHeaderByNumber": func(jsonrpc.Params) any { return isShown.Swap(true) },
+			"keelhaul_atPending":    func(jsonrpc.Params) any { return "0x1" },
+		})
+		tx := map[string]any{"to": common.Address{1}, "value": value, "gasPrice": "0x2"}
+		if err := jsonrpc.Call(t.Context(), url, new(string), "eth_estimateGas", tx); err != nil || isShown.Load() != waits {
+			t.Errorf("with the value %s it has waited: %v, and the error is %v", value, isShown.Load(), err)
 		}
 	}
 }
 
-func TestAnEstimateWaitsOnlyForThePromisedCallsThatMatter(t *testing.T) {
-	own := api.Pending{AnyCall: 7, OwnCall: 7, RecipientHasCode: true}
-	toWallet := api.Pending{AnyCall: 7, OwnCall: 7, RecipientIsWallet: true}
-	for name, c := range map[string]struct {
-		pending        api.Pending
-		data           string
-		block          any
-		reverts, waits bool
-		lacksFunds     bool
-	}{
-		"a call of an address without code":  {pending: api.Pending{AnyCall: 7}, data: "01", waits: true},
-		"a payment to a promised contract":   {pending: api.Pending{AnyCall: 7, Creation: 7}, waits: true},
-		"a call that reverts so far":         {pending: own, reverts: true, waits: true},
-		"a further call at pending":          {pending: own, block: "pending", waits: true},
-		"a wallet's further call":            {pending: own, data: "01", waits: true},
-		"a plain payment":                    {pending: api.Pending{AnyCall: 7}, block: "pending"},
-		"a payment after a factory's call":   {pending: api.Pending{AnyCall: 7, OwnCall: 7}, waits: true},
-		"a payment to a wallet after a call": {pending: toWallet},
-		"the same with a memo":               {pending: toWallet, data: "01"},
-		"the same with what the call pays":   {pending: toWallet, lacksFunds: true, waits: true},
-	} {
-		var isShown atomic.Bool
-		url := serveEVM(t, map[string]func(jsonrpc.Params) any{
-			"keelhaul_getPending":   func(jsonrpc.Params) any { return &c.pending },
-			"eth_getHeaderByNumber": func(jsonrpc.Params) any { return isShown.Swap(true) },
-			"eth_estimateGas": func(jsonrpc.Params) any {
-				if c.reverts && !isShown.Load() {
-					return &jsonrpc.Error{Code: 3, Message: "execution reverted"}
-				}
-				if c.lacksFunds && !isShown.Load() {
-					return refusal.InsufficientFunds
-				}
-				return isShown.Load()
-			},
-		})
-		var waited bool
-		tx := map[string]any{"to": common.Address{1}, "data": "0x" + c.data}
-		if err := jsonrpc.Call(t.Context(), url, &waited, "eth_estimateGas", tx, c.block); err != nil || waited != c.waits {
-			t.Errorf("%s: waited %v, with the error %v", name, waited, err)
-		}
+func TestAnEstimateAtANodeOfRelease5WaitsForThePromisedLegs(t *testing.T) {
+	var isShown atomic.Bool
+	url := serveEVM(t, map[string]func(jsonrpc.Params) any{
+		"eth_getHeaderByNumber": func(jsonrpc.Params) any { return isShown.Swap(true) },
+		"eth_estimateGas":       func(jsonrpc.Params) any { return isShown.Load() },
+	})
+	var waited bool
+	if err := jsonrpc.Call(t.Context(), url, &waited, "eth_estimateGas", map[string]any{"to": common.Address{1}}); !waited {
+		t.Errorf("it has not waited, and the error is %v", err)
 	}
 }
 

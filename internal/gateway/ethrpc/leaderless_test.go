@@ -23,17 +23,19 @@ func (leaderlessBackend) CommitCursor(context.Context, int) (protocol.Cursor, er
 	return protocol.Cursor{}, refusal.Unavailable
 }
 
-func TestOnlyALoneNodeGivesAPendingBalanceWithoutALeader(t *testing.T) {
+// A receipt leaves before its chain has the legs, so not even a lone node can tell that it has them all.
+func TestNoNodeGivesAPendingBalanceWithoutALeader(t *testing.T) {
 	node := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
-		"keelhaul_getPending": func(context.Context, jsonrpc.Params) (any, error) { return struct{}{}, nil },
+		"keelhaul_atPending": func(context.Context, jsonrpc.Params) (any, error) { return "0x1", nil },
 	}))
 	defer node.Close()
 	rules := genesis.Default(time.Now())
 	rules.Chains[0].Engine = genesis.EVM
-	for count, want := range map[int]error{1: nil, 2: refusal.Unavailable} {
+	for _, count := range []int{1, 2} {
 		e := NewEndpoints(&config.Network{Genesis: rules}, leaderlessBackend{}).of(0)
 		e.nodes = newChainNodes(func() []string { return slices.Repeat([]string{node.URL}, count) })
-		if _, err := e.pending(t.Context(), common.Address{}, nil); !errors.Is(err, want) {
+		p := jsonrpc.Params{[]byte(`"` + common.Address{}.Hex() + `"`), []byte(`"pending"`)}
+		if _, err := e.balance(t.Context(), p); !errors.Is(err, refusal.Unavailable) {
 			t.Errorf("with %d nodes, got %v", count, err)
 		}
 	}

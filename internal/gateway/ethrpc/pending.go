@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"math/big"
+	"slices"
 	"strconv"
 	"time"
 
@@ -14,18 +16,15 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
-	"github.com/keelhaul/keelhaul/promise"
 )
 
-// This file answers the reads of accounts at "pending", which is the state after all open promises. Only the leader
-// knows those. The chain answers for every other block. On an EVM chain, nobody knows what the promised contracts will
-// do. So a trial that may depend on that waits for their block.
-
-// maxWaitForOthers is how far off a seal may be for a trial to wait for it, when only other senders' calls might matter.
-const maxWaitForOthers = 4 * time.Second
+// This file answers the reads at "pending", which is the state after all open promises. On a simulated chain only the leader
+// knows that. On an EVM chain the leader says where the promised legs end, and the chain's node answers once it has executed
+// them. The chain answers for every other block.
 
 func (e *endpoint) isEVM() bool { return e.genesis.Chains[e.chain].IsEVM() }
 
@@ -38,7 +37,7 @@ func (e *endpoint) transactionCount(ctx context.Context, p jsonrpc.Params) (any,
 	nonce, err := e.pendingNonce(ctx, address)
 	// The book counts only legs, which a contract never sends. It counts credits as those of the filler.
 	if err == nil && e.isEVM() && (nonce == 0 || address == genesis.Filler) {
-		return e.relay(ctx, "eth_getTransactionCount", p)
+		return e.relayAtPending(ctx, "eth_getTransactionCount", p)
 	}
 	return nonce, err
 }
@@ -46,32 +45,64 @@ func (e *endpoint) transactionCount(ctx context.Context, p jsonrpc.Params) (any,
 // balance implements eth_getBalance.
 func (e *endpoint) balance(ctx context.Context, p jsonrpc.Params) (any, error) {
 	address, isPending := pendingAccount(p)
-	if !isPending {
-		return e.relay(ctx, "eth_getBalance", p)
+	if !isPending || e.isEVM() {
+		return e.stateMethod("eth_getBalance", 1)(ctx, p)
 	}
-	pending, err := e.pending(ctx, address, nil)
-	return &pending.Balance, err
+	balance, err := e.pendingBalance(ctx, address)
+	return &balance, err
 }
 
-// pending returns what is known of a sender and a recipient after all open promises.
-func (e *endpoint) pending(ctx context.Context, sender common.Address, recipient *common.Address) (pending api.Pending, err error) {
-	if !e.isEVM() {
-		pending.Balance, err = e.pendingBalance(ctx, sender)
-		return pending, err
+// stateMethod returns a method that has the chain read the state which the parameter at that index names.
+func (e *endpoint) stateMethod(name string, blockAt int) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		if e.isEVM() && blockAt < len(p) && namesPending(p[blockAt]) {
+			return e.relayAtPending(ctx, name, p)
+		}
+		return e.relay(ctx, name, p)
 	}
-	// A lone node has the legs of every receipt, so it can answer without a leader. One of two may lack what its twin has taken.
-	isAlone, timeout := len(e.nodes.urls()) == 1, forwarder.UnavailableAfter
-	if isAlone {
-		timeout = stallDelay
+}
+
+// logs implements eth_getLogs.
+func (e *endpoint) logs(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var filter struct{ ToBlock string }
+	if e.isEVM() && p.Bind(&filter) == nil && filter.ToBlock == "pending" {
+		return e.relayAtPending(ctx, "eth_getLogs", p)
 	}
-	waiting, cancel := context.WithTimeout(ctx, timeout)
+	return e.relay(ctx, "eth_getLogs", p)
+}
+
+// relayAtPending relays a read of an EVM chain, whose "pending" must have every leg that is promised by now. Without a leader
+// nobody can tell which those are, since a receipt leaves before the chain has its legs.
+func (e *endpoint) relayAtPending(ctx context.Context, method string, p jsonrpc.Params) (any, error) {
+	promised, err := e.endOfPromised(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var result jsonrpc.Encoded
+	err = e.read(ctx, callTimeout, &result, "keelhaul_atPending", promised, method, p.Any())
+	if answer, isAnswer := errors.AsType[*jsonrpc.Error](err); isAnswer && answer.Code == jsonrpc.CodeNoMethod {
+		return e.relayOnceShown(ctx, promised, method, p)
+	}
+	return result, err
+}
+
+func (e *endpoint) endOfPromised(ctx context.Context) (protocol.Cursor, error) {
+	ctx, cancel := context.WithTimeout(ctx, forwarder.UnavailableAfter)
 	defer cancel()
-	promised, err := e.backend.CommitCursor(waiting, e.chain)
-	if err != nil && !isAlone {
-		return pending, err
+	return e.backend.CommitCursor(ctx, e.chain)
+}
+
+// awaitPromisedBlock waits until the chain shows the legs before a cursor.
+func (e *endpoint) awaitPromisedBlock(ctx context.Context, end protocol.Cursor) error {
+	if end.Next == 0 {
+		return nil
 	}
-	err = e.read(ctx, callTimeout, &pending, "keelhaul_getPending", promised, sender, recipient)
-	return pending, err
+	ctx, cancel := context.WithTimeout(ctx, max(time.Until(time.UnixMilli(e.sealMs(end.Block))), 0)+callTimeout)
+	defer cancel()
+	if _, err := e.awaitHeader(ctx, end.Block); err != nil {
+		return refusal.Unavailable.Because("the result may depend on block %d, which is not shown yet", end.Block)
+	}
+	return nil
 }
 
 // pendingAccount returns the address in a read of an account, and whether the read is for "pending".
@@ -94,9 +125,8 @@ func namesPending(parameter json.RawMessage) bool {
 // A trial holds the parameters of a method that tries a transaction.
 type trial struct {
 	tx struct {
-		From, To                      *common.Address
-		Value, GasPrice, MaxFeePerGas *json.RawMessage
-		Data, Input                   *hexutil.Bytes
+		From                          *common.Address
+		Value, GasPrice, MaxFeePerGas *hexutil.Big
 	}
 	block         json.RawMessage
 	overrides     map[common.Address]map[string]json.RawMessage
@@ -111,95 +141,64 @@ func (t *trial) needsBalance() bool {
 	return cmp.Or(t.tx.Value, t.tx.GasPrice, t.tx.MaxFeePerGas) != nil && (given == nil || string(given) == "null")
 }
 
-func (t *trial) hasData() bool {
-	return len(*cmp.Or(t.tx.Data, new(hexutil.Bytes)))+len(*cmp.Or(t.tx.Input, new(hexutil.Bytes))) > 0
-}
-
-// overridesWith returns the trial's state overrides, with that balance for the sender if it needs one.
+// overridesWith returns the trial's state overrides, with that balance for the sender.
 func (t *trial) overridesWith(balance *hexutil.U256) map[common.Address]map[string]json.RawMessage {
-	overrides := map[common.Address]map[string]json.RawMessage{}
+	overrides, account := map[common.Address]map[string]json.RawMessage{}, map[string]json.RawMessage{}
 	maps.Copy(overrides, t.overrides)
-	if t.needsBalance() {
-		account := map[string]json.RawMessage{}
-		maps.Copy(account, overrides[t.sender()])
-		account["balance"], overrides[t.sender()] = json.RawMessage(strconv.Quote(balance.String())), account
-	}
+	maps.Copy(account, overrides[t.sender()])
+	account["balance"], overrides[t.sender()] = json.RawMessage(strconv.Quote(balance.String())), account
 	return overrides
 }
 
 // trialMethod returns the method with that name, which tries a transaction, after defaultBlock if the call names none.
-// The chain makes the trial. For "pending", it gets the sender's pending balance as a state override.
+// The chain makes the trial. For "pending", a simulated one gets the sender's pending balance as a state override.
 func (e *endpoint) trialMethod(name, defaultBlock string) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		t := trial{block: json.RawMessage(strconv.Quote(defaultBlock))}
 		err := p.Bind(&t.tx, new(&t.block), new(&t.overrides), &t.blockOverride)
-		if err != nil || !namesPending(t.block) || !(t.needsBalance() || e.isEVM()) {
+		switch isPending := err == nil && namesPending(t.block); {
+		case isPending && e.isEVM():
+			result, err := e.relayAtPending(ctx, name, slices.Concat(p[:1], jsonrpc.Params{t.block}, p[min(2, len(p)):]))
+			if err == nil && name == "eth_estimateGas" && t.needsBalance() {
+				err = e.awaitFunds(ctx, &t, result.(jsonrpc.Encoded))
+			}
+			return result, err
+		case !isPending || !t.needsBalance():
 			return e.relay(ctx, name, p)
 		}
-		try := func(pending *api.Pending) (result jsonrpc.Encoded, err error) {
-			params := []any{p[0], t.block, t.overridesWith(&pending.Balance)}
-			if t.blockOverride != nil { // geth's eth_createAccessList takes none, not even null.
-				params = append(params, t.blockOverride)
-			}
-			err = e.read(ctx, callTimeout, &result, name, params...)
-			return result, err
-		}
-		pending, err := e.pending(ctx, t.sender(), t.tx.To)
+		balance, err := e.pendingBalance(ctx, t.sender())
 		if err != nil {
 			return nil, err
 		}
-		awaited := e.blockThatMatters(&t, &pending)
-		if awaited == 0 {
-			result, err := try(&pending)
-			// A promised call, such as an approval, may be all that the transaction lacks.
-			mayPassLater := failedInEVM(err) || pending.RecipientIsWallet && errors.Is(err, refusal.InsufficientFunds)
-			if awaited = e.lastNearCall(&pending); awaited == 0 || !mayPassLater {
-				return result, err
-			}
+		params := []any{p[0], t.block, t.overridesWith(&balance)}
+		if t.blockOverride != nil {
+			params = append(params, t.blockOverride)
 		}
-		if err := e.awaitPromisedBlock(ctx, awaited); err != nil {
-			return nil, err
-		}
-		if pending, err = e.pending(ctx, t.sender(), nil); err != nil {
-			return nil, err
-		}
-		return try(&pending)
+		var result jsonrpc.Encoded
+		err = e.read(ctx, callTimeout, &result, name, params...)
+		return result, err
 	}
 }
 
-// blockThatMatters returns a block without which a trial could succeed with a wrong result, or 0.
-func (e *endpoint) blockThatMatters(t *trial, pending *api.Pending) promise.BlockNumber {
-	mayBeCreated := t.tx.To != nil && !pending.RecipientHasCode && !pending.RecipientIsWallet
-	switch {
-	case mayBeCreated && (t.hasData() || pending.Creation > 0): // Any call may create the recipient.
-		return e.lastNearCall(pending)
-	case pending.RecipientIsWallet: // No code runs, whatever the promised calls do.
-		return 0
+// awaitFunds holds back an estimate whose transaction needs ether that only promised contracts pay. The book learns of that
+// with their block, and would refuse the wallet's send until then.
+func (e *endpoint) awaitFunds(ctx context.Context, t *trial, estimate jsonrpc.Encoded) error {
+	var gas hexutil.Big
+	if err := json.Unmarshal(estimate, &gas); err != nil {
+		return err
 	}
-	return pending.OwnCall // That call may change what this one costs, or have a factory create the recipient.
-}
-
-// lastNearCall returns the last block of promised calls that is worth a trial's wait, or 0.
-func (e *endpoint) lastNearCall(pending *api.Pending) promise.BlockNumber {
-	if pending.AnyCall == 0 || time.Until(time.UnixMilli(e.sealMs(pending.AnyCall))) <= maxWaitForOthers {
-		return pending.AnyCall
+	cost := new(big.Int).Mul(gas.ToInt(), cmp.Or(t.tx.MaxFeePerGas, t.tx.GasPrice, new(hexutil.Big)).ToInt())
+	if cost.Add(cost, cmp.Or(t.tx.Value, new(hexutil.Big)).ToInt()).Sign() == 0 {
+		return nil
 	}
-	return max(pending.OwnCall, pending.Creation)
-}
-
-// failedInEVM reports whether err is geth's own answer to a trial. Those have no reason.
-func failedInEVM(err error) bool {
-	answer, isAnswer := errors.AsType[*jsonrpc.Error](err)
-	return isAnswer && answer.Data.Reason == ""
-}
-
-func (e *endpoint) awaitPromisedBlock(ctx context.Context, number promise.BlockNumber) error {
-	ctx, cancel := context.WithTimeout(ctx, max(time.Until(time.UnixMilli(e.sealMs(number))), 0)+callTimeout)
-	defer cancel()
-	if _, err := e.awaitHeader(ctx, number); err != nil {
-		return refusal.Unavailable.Because("the result may depend on block %d, which is not shown yet", number)
+	if spendable, err := e.backend.Balance(ctx, e.chain, t.sender()); err != nil || spendable.CmpBig(cost) >= 0 {
+		return nil // The estimate is right, whatever the book says.
 	}
-	return nil
+	promised, err := e.endOfPromised(ctx)
+	if err != nil {
+		return err
+	}
+	return e.awaitPromisedBlock(ctx, promised)
 }
 
 // createAccessList implements eth_createAccessList.

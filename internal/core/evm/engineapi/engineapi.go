@@ -38,8 +38,15 @@ type None struct{}
 // ReadTimeout is how long a client's read may run the EVM, and how long it may wait for legs to run.
 const ReadTimeout = 2 * time.Second
 
-// CodeNotReady is the JSON-RPC error code of a read at "pending" while the engine has no such state.
-const CodeNotReady = -38100
+// These are the JSON-RPC error codes of a read at "pending" while the engine has no such state, and of a search of its logs
+// that finds more than MaxPendingLogs, or more data than MaxPendingLogBytes.
+const (
+	CodeNotReady    = -38100
+	CodeTooManyLogs = -38101
+
+	MaxPendingLogs     = 10_000
+	MaxPendingLogBytes = 8 << 20
+)
 
 // A Leg is the transaction at one position, with the sender that the node has recovered. Raw is empty if the position is void.
 type Leg struct {
