@@ -137,7 +137,6 @@ func (s *Sequencer) window(chain int) admission.BlockWindow {
 	return s.windows.BlockWindow(s.now, chain, 0)
 }
 
-func (*replica) Sign(*answer.Draft)  {}
 func (*replica) BeginLog(epochs.Log) {}
 func (*replica) Wake()               {}
 

@@ -27,8 +27,6 @@ type Host interface {
 	Check(frames [][]byte) *intake.Check
 	// Proposing is given each entry just before it is proposed, with the checks of its frames. It must not keep data.
 	Proposing(at raftlog.EntryID, data []byte, checks []*intake.Check)
-	// Sign may have an answer.Signer prepare a draft, while that waits for an anchor.
-	Sign(*answer.Draft)
 	// Reply sends the Signer's answer to the draft's gateway. Each gateway's answers must leave in order.
 	Reply(*answer.Draft)
 	// Gateways returns the names of the gateways that are connected now.
@@ -81,15 +79,6 @@ func (h *nodeHost) sharingLevel() load.Level { return load.Level(h.sharing.Load(
 
 func (h *nodeHost) Check(frames [][]byte) *intake.Check { return h.checker.Check(frames) }
 
-// postAnswer sends a gateway an answer. While work is shared, the gateway builds the Merkle trees.
-func (h *nodeHost) postAnswer(gateway string, m *protocol.Answer) {
-	if h.sharingLevel() >= load.SharesWork {
-		h.Transport.PostUnfinished(gateway, m, m.OmitTrees)
-	} else {
-		h.Transport.Post(gateway, m)
-	}
-}
-
 // Receive, Tick and Flush make the host the node's actor, on behalf of the sequencer of the latest log.
 func (h *nodeHost) Receive(now time.Time, from string, m any) { h.sequencer.Receive(now, from, m) }
 
@@ -97,5 +86,5 @@ func (h *nodeHost) Tick(now time.Time) { h.sequencer.Tick(now) }
 
 func (h *nodeHost) Flush(now time.Time) {
 	h.sequencer.Flush(now)
-	h.Streamer.NoteDecided(h.sequencer.book, h.sequencer.service != nil)
+	h.Streamer.NoteDecided(h.sequencer.publisher.Decided(), h.sequencer.service != nil)
 }

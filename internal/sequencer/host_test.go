@@ -61,11 +61,18 @@ func hostWithChain(t *testing.T, take func(*protocol.Legs)) (*nodeHost, <-chan s
 
 	h := &nodeHost{Node: &node.Node{Transport: join(config.Sequencer)}, checker: new(intake.Checker)}
 	replied := make(chan struct{}, 1)
-	h.Answerer = answer.NewAnswerer(h.Node, new(answer.Signer), func(gateway string, m *protocol.Answer) {
-		h.postAnswer(gateway, m)
-		replied <- struct{}{}
-	})
+	h.Answerer = answer.NewAnswerer(h.Node, new(answer.Signer), signalingSender{h.Transport, replied})
 	return h, replied
+}
+
+type signalingSender struct {
+	protocol.Sender
+	sent chan struct{}
+}
+
+func (s signalingSender) Send(to string, message any) {
+	s.Sender.Send(to, message)
+	s.sent <- struct{}{}
 }
 
 // The chain reads slowly. If the chain read nothing, its connection would time out, which would end any wait.
@@ -81,7 +88,7 @@ func TestAChainWhoseSocketIsFullDelaysNoReply(t *testing.T) {
 		h.SendLegs(string(config.ChainRole), legs)
 	}
 	frame := intake.Frame{Gateway: "gateway", Submit: new(protocol.Submit)}
-	h.Reply(answer.NewDraft(order.Batch{Frame: frame, Decisions: new(admission.Decisions)}))
+	h.Reply(&answer.Draft{Batch: order.Batch{Frame: frame, Decisions: new(admission.Decisions)}})
 	<-replied
 	if queued := h.Transport.QueuedBytes(string(config.ChainRole)); queued > maxQueuedLegBytes+deliver.LegsMessageBytes {
 		t.Errorf("%d bytes wait for the chain", queued)

@@ -109,11 +109,10 @@ func (s *Sequencer) frameDecided(at raftlog.EntryID, frame order.LoggedFrame, de
 
 // prepareAnswer has a batch signed and answered.
 func (s *Sequencer) prepareAnswer(batch order.Batch) {
-	draft := answer.NewDraft(batch)
+	draft := &answer.Draft{Batch: batch}
 	if slices.ContainsFunc(batch.Decisions.List, func(d admission.Decision) bool { return d.Batch == nil }) {
 		draft.End = s.book.End()
 	}
-	s.host.Sign(draft)
 	s.host.Reply(draft)
 	if awaited := batch.Submit.AwaitedChains; awaited != 0 {
 		s.streams.Hurry(awaited)

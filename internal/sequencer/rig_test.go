@@ -63,8 +63,6 @@ func (*recordingHost) Wake() {}
 
 func (h *recordingHost) Write(storage.Write) { h.writes++ }
 
-func (*recordingHost) Sign(*answer.Draft) {}
-
 func (*recordingHost) Check([][]byte) *intake.Check { return nil }
 
 // newRig returns a rig whose sequencer serves, with the default genesis and tuning and an empty escrow. The network has

@@ -30,7 +30,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	h := &nodeHost{Node: n, signer: answer.Signer{Domain: n.Net.Genesis.Domain(), Key: key}, appends: framecopies.NewSender(n.Transport)}
 	h.checker = intake.NewChecker(n, h.sharingLevel)
-	h.Answerer = answer.NewAnswerer(n, &h.signer, h.postAnswer)
+	h.Answerer = answer.NewAnswerer(n, &h.signer, n.Transport)
 	n.StoredSigner = n.Net.FollowSigner(n.Name, crypto.PubkeyToAddress(key.PublicKey))
 	if h.oldAnchor, err = anchor.Open(disk.OS, anchor.Path(n.AnchorDir, n.Net.Genesis.Hash(), n.Name), n.DataDir); err != nil {
 		return err
@@ -46,7 +46,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx)) // A node that is leaving still makes promises.
 	defer stop()
 	h.checker.Start(running)
-	h.Answerer.Start(running)
+	h.Answerer.Start()
 	go offer.WatchProcessors(ctx, func(reading offer.Reading) {
 		h.Post(func(time.Time) { h.sequencer.offer.AddReading(reading) })
 	})

@@ -83,7 +83,7 @@ type FoundReceipt struct {
 	IsSearched bool             `pb:"1"`
 	IsPruned   bool             `pb:"2"`
 	Batches    []SequencedBatch `pb:"3"`
-	// Kept may come in place of a search for a single promise. That promise may not be released yet.
+	// Kept may come in place of a search for a single promise.
 	Kept  *KeptSignature `pb:"4"`
 	Basis Basis          `pb:"164"` // covers the batches
 }

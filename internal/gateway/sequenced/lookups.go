@@ -12,8 +12,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Find returns the receipt of the last promise in a range that has a transaction as a leg, or nil. It waits until the
-// range is released, and does not make the gateway follow the stream.
+// Find returns the receipt of the last promise in a range that has a transaction as a leg, or nil. It waits for no
+// chain, and does not make the gateway follow the stream.
 func (f *Feed) Find(ctx context.Context, txHash common.Hash, from, end promise.Sequence) (*promise.Receipt, error) {
 	if from >= end || txHash == (common.Hash{}) {
 		return nil, nil

@@ -12,7 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 )
 
-// A transfer costs a sequencer a handshake, and waits there for a release. So the look-ups of a gateway travel together, in
+// A transfer costs a sequencer a handshake. So the look-ups of a gateway travel together, in
 // rounds. A round asks one sequencer after another, until each of its questions is settled.
 
 const (

@@ -1,37 +1,35 @@
 package answer
 
 import (
-	"context"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/sequencer/order"
 )
 
-// maxUnsignedDrafts bounds the drafts that wait for a signing goroutine. Any other is signed when it leaves.
-const maxUnsignedDrafts = 1024
+// A Draft is all that the answer to a batch is built from.
+type Draft struct {
+	order.Batch
+	End *protocol.BookEnd // as in protocol.Answer
+}
 
 // An Answerer signs and sends a real node's answers, off the event loop.
 type Answerer struct {
 	signer *Signer
-	post   func(gateway string, answer *protocol.Answer)
+	sender protocol.Sender
 	fail   func(error)
 
-	unsigned chan *Draft
-	replies  replyQueues
-	repeats  *repeatQueue
-	stages   *stageMetrics
+	replies replyQueues
+	repeats *repeatQueue
+	stages  *stageMetrics
 }
 
-// NewAnswerer returns an answerer that sends through post, which must not block. Late answers go to n's transport.
-func NewAnswerer(n *node.Node, signer *Signer, post func(gateway string, answer *protocol.Answer)) *Answerer {
-	a := &Answerer{
-		signer: signer, post: post, fail: n.Fail,
-		unsigned: make(chan *Draft, maxUnsignedDrafts), repeats: newRepeatQueue(signer, n.Transport), stages: newStageMetrics(n),
-	}
-	a.replies.answer = a.answer
+// NewAnswerer returns an answerer that sends through sender.
+func NewAnswerer(n *node.Node, signer *Signer, sender protocol.Sender) *Answerer {
+	a := &Answerer{signer: signer, sender: sender, fail: n.Fail, repeats: newRepeatQueue(signer, sender), stages: newStageMetrics(n)}
 	n.Metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "keelhaul_sequencer_repeats_declined_total",
 		Help: "Repeats of old requests that got outcome_unknown because too many were waiting.",
@@ -39,56 +37,30 @@ func NewAnswerer(n *node.Node, signer *Signer, post func(gateway string, answer 
 	return a
 }
 
-// Start starts the goroutines that answer repeats, and those that sign drafts until ctx ends.
-func (a *Answerer) Start(ctx context.Context) {
+// Start starts the goroutines that answer repeats.
+func (a *Answerer) Start() {
 	for range Workers() {
-		go a.signDrafts(ctx)
 		go func() { a.fail(a.repeats.run()) }()
 	}
 }
 
-func (a *Answerer) signDrafts(ctx context.Context) {
-	for {
-		select {
-		case draft := <-a.unsigned:
-			_, _, _ = a.signer.Answer(draft) // Reply reports the error.
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// Sign has a draft signed beside those that are ahead of it. It never blocks.
-func (a *Answerer) Sign(draft *Draft) {
-	draft.admittedAt = time.Now()
-	select {
-	case a.unsigned <- draft:
-	default:
-	}
-}
-
-// Reply sends a draft's answer at once if that is next to no work, and otherwise queues it. It never blocks.
+// Reply has a draft signed and sent. It never blocks.
 func (a *Answerer) Reply(draft *Draft) {
-	queued := queuedReply{draft, time.Now()}
-	if draft.isSigned.Load() && a.replies.isIdle(draft.Gateway) {
-		a.answer(queued)
-	} else {
-		a.replies.add(queued)
-	}
-}
-
-// answer sends a draft's answer to the gateway. Unless the draft is signed, it runs on a goroutine of replyQueues.
-func (a *Answerer) answer(reply queuedReply) {
-	answer, repeats, err := a.signer.Answer(reply.Draft)
-	if err != nil {
-		a.fail(err)
-		return
-	}
-	a.post(reply.Gateway, answer)
-	if repeats != nil {
-		a.repeats.add(time.Now(), repeats)
-	}
-	if !reply.EndsWaits() {
-		a.stages.observe(reply.Draft, reply.releasedAt)
-	}
+	admittedAt := time.Now()
+	a.replies.add(draft.Gateway, func() (send func()) {
+		answer, repeats, err := a.signer.Answer(draft)
+		return func() {
+			if err != nil {
+				a.fail(err)
+				return
+			}
+			a.sender.Send(draft.Gateway, answer)
+			if repeats != nil {
+				a.repeats.add(time.Now(), repeats)
+			}
+			if !draft.EndsWaits() {
+				a.stages.observe(draft, admittedAt)
+			}
+		}
+	})
 }

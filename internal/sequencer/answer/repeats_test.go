@@ -130,7 +130,7 @@ func (o *outage) apply(entry admission.Entry) (last *admission.Decisions) {
 // answer applies the requests as one frame, and has a signer answer them.
 func (o *outage) answer(signer *Signer, requests [][]byte) (*protocol.Answer, *Repeats) {
 	decisions := o.apply(admission.Entry{Frames: [][]byte{slices.Concat(requests...)}})
-	draft := NewDraft(order.Batch{Frame: intake.Frame{Submit: &protocol.Submit{}}, Decisions: decisions})
+	draft := &Draft{Batch: order.Batch{Frame: intake.Frame{Submit: &protocol.Submit{}}, Decisions: decisions}}
 	answer, repeats, err := signer.Answer(draft)
 	o.check(err)
 	return answer, repeats

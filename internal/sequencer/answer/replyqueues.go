@@ -1,74 +1,53 @@
 package answer
 
-import (
-	"sync"
-	"time"
-)
+import "sync"
 
-// maxQueuedReplies bounds the waiting replies of one gateway, which has at most some dozens of frames in flight.
+// maxQueuedReplies bounds the unsent replies of one gateway, which has at most some dozens of frames in flight.
 // Replies beyond the bound are dropped, and the gateway sends their requests again.
 const maxQueuedReplies = 256
 
-// A queuedReply is a reply, and when it was queued.
-type queuedReply struct {
-	*Draft
-	releasedAt time.Time
-}
-
-// replyQueues answers each gateway's replies in order, and those of different gateways concurrently. A gateway has a
-// queue and a goroutine only while its replies are being answered, so a removed gateway leaves nothing behind.
+// replyQueues lets all replies be prepared at once, and sends each gateway's in order. A gateway has a queue only while it
+// has unsent replies, so a removed gateway leaves nothing behind.
 type replyQueues struct {
-	answer func(queuedReply) // signs a reply and sends the answer
-
-	mu sync.Mutex
-	// waiting has a queue, which may be empty, for each gateway whose goroutine runs.
-	waiting map[string][]queuedReply
+	mu     sync.Mutex
+	queues map[string]replyQueue
 }
 
-// add queues a reply, and starts the gateway's goroutine if none runs. add never waits for an answer.
-func (q *replyQueues) add(reply queuedReply) {
+type replyQueue struct {
+	length   int
+	lastSent chan struct{} // is closed once the last reply has been sent
+}
+
+// add runs prepare on a goroutine of its own. That goroutine then calls the result, once the gateway's earlier replies
+// have been sent. So it usually takes a reply from the event loop to the socket with no other hand-over. add never waits.
+func (q *replyQueues) add(gateway string, prepare func() (send func())) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	waiting, running := q.waiting[reply.Draft.Gateway]
-	switch {
-	case !running:
-		if q.waiting == nil {
-			q.waiting = map[string][]queuedReply{}
+	ahead, sent := q.queues[gateway], make(chan struct{})
+	if ahead.length >= maxQueuedReplies {
+		return
+	}
+	if q.queues == nil {
+		q.queues = map[string]replyQueue{}
+	}
+	q.queues[gateway] = replyQueue{ahead.length + 1, sent}
+	go func() {
+		send := prepare()
+		if ahead.length > 0 {
+			<-ahead.lastSent
 		}
-		q.waiting[reply.Draft.Gateway] = nil
-		go q.run(reply)
-	case len(waiting) < maxQueuedReplies:
-		q.waiting[reply.Draft.Gateway] = append(waiting, reply)
-	}
+		send()
+		close(sent)
+		q.remove(gateway)
+	}()
 }
 
-// isIdle reports whether none of a gateway's replies is waiting or being answered.
-func (q *replyQueues) isIdle(gateway string) bool {
+func (q *replyQueues) remove(gateway string) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	_, running := q.waiting[gateway]
-	return !running
-}
-
-// run answers a reply, and then the gateway's other replies until the queue is empty.
-func (q *replyQueues) run(reply queuedReply) {
-	for more := true; more; {
-		q.answer(reply)
-		reply, more = q.next(reply.Draft.Gateway)
+	if queue := q.queues[gateway]; queue.length > 1 {
+		q.queues[gateway] = replyQueue{queue.length - 1, queue.lastSent}
+	} else {
+		delete(q.queues, gateway)
 	}
-}
-
-// next takes a gateway's oldest reply. If there is none, next forgets the gateway.
-func (q *replyQueues) next(gateway string) (reply queuedReply, ok bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	waiting := q.waiting[gateway]
-	if len(waiting) == 0 {
-		delete(q.waiting, gateway)
-		return queuedReply{}, false
-	}
-	reply = waiting[0]
-	waiting[0] = queuedReply{}
-	q.waiting[gateway] = waiting[1:]
-	return reply, true
 }

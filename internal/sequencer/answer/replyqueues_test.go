@@ -1,48 +1,31 @@
 package answer
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
-
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
-	"github.com/keelhaul/keelhaul/internal/sequencer/order"
+	"time"
 )
 
 func TestAGatewaysRepliesAreBoundedInOrderAndHoldUpNoOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		release := make(chan struct{})
-		var slow, quick []uint64
-		queues := replyQueues{answer: func(reply queuedReply) {
-			if reply.Draft.Gateway == "quick" {
-				quick = append(quick, reply.Draft.Submit.Frame)
-				return
-			}
-			<-release
-			slow = append(slow, reply.Draft.Submit.Frame)
-		}}
-		add := func(gateway string, frame uint64) {
-			batch := order.Batch{Frame: intake.Frame{Gateway: gateway, Submit: &protocol.Submit{Frame: frame}}}
-			queues.add(queuedReply{Draft: NewDraft(batch)})
+		var queues replyQueues
+		var slow []int
+		for frame := range 2 * maxQueuedReplies {
+			queues.add("slow", func() func() {
+				time.Sleep(time.Second - time.Duration(frame)) // The last is ready first.
+				return func() { slow = append(slow, frame) }
+			})
 		}
-		for frame := range uint64(2 * maxQueuedReplies) {
-			add("slow", frame)
-		}
-		add("quick", 0)
-		synctest.Wait()
-		if len(quick) != 1 {
+		isQuickSent := false
+		queues.add("quick", func() func() { return func() { isQuickSent = true } })
+		if synctest.Wait(); !isQuickSent {
 			t.Error("one gateway waits for another")
 		}
 
-		close(release)
-		synctest.Wait()
-		if len(slow) != 1+maxQueuedReplies || len(queues.waiting) > 0 {
-			t.Fatalf("%d replies were answered, and %d queues are left", len(slow), len(queues.waiting))
-		}
-		for i, frame := range slow {
-			if frame != uint64(i) {
-				t.Fatalf("frame %d was answered in the place of %d", frame, i)
-			}
+		time.Sleep(time.Second)
+		if synctest.Wait(); len(slow) != maxQueuedReplies || !slices.IsSorted(slow) || len(queues.queues) > 0 {
+			t.Errorf("the replies %v were sent, and %d queues are left", slow, len(queues.queues))
 		}
 	})
 }

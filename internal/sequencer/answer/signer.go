@@ -52,17 +52,7 @@ func (t *signedTree) Statements() []byte { return t.source.Statements() }
 // refusal. Answer signs at most one batch, the frame's own. If a repeated request needs an old batch to be signed
 // again, its outcome is deferred: it is left to a second answer, the late answer. Answer then also returns those
 // requests as Repeats, whose late answer must be sent after this answer.
-//
-// Only the first call for a draft does any work, so a draft can be signed before it may leave.
 func (s *Signer) Answer(draft *Draft) (*protocol.Answer, *Repeats, error) {
-	draft.signing.Do(func() {
-		draft.answer, draft.repeats, draft.err = s.wholeAnswer(draft)
-		draft.isSigned.Store(true)
-	})
-	return draft.answer, draft.repeats, draft.err
-}
-
-func (s *Signer) wholeAnswer(draft *Draft) (*protocol.Answer, *Repeats, error) {
 	decisions := draft.Decisions
 	answer := newAnswer(draft.Submit, len(decisions.List))
 	answer.Basis, answer.Unheld, answer.IsRevised = draft.Basis, draft.Unheld, draft.IsRevised

@@ -43,6 +43,7 @@ type Readers interface {
 type Replica interface {
 	Leader() string
 	CaughtUp() bool
+	Current() bool
 }
 
 // A Publisher finds out on the leader which promises are released. It works only while some replica has readers.
@@ -107,6 +108,15 @@ func (r *Publisher) NextSequence() promise.Sequence {
 		return 0
 	}
 	return r.book.NextSequence()
+}
+
+// Decided returns the promises whose receipts this replica may give, which wait for no chain. It is zero while the replica
+// may not sign, or is behind and so may not know of that.
+func (r *Publisher) Decided() Release {
+	if !r.maySign() || !r.replica.Current() {
+		return Release{}
+	}
+	return Release{r.book.Archive(), r.book.Fence(), r.book.NextSequence(), r.book.Basis()}
 }
 
 func (r *Publisher) maySign() bool {

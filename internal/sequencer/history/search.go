@@ -22,7 +22,7 @@ const (
 	// searchCores is the share of a core that all look-ups together may take. Its average over searchBurst counts, so
 	// that a few thousand at once are not held up.
 	searchCores, searchBurst = 0.08, 8 * time.Second
-	// searchWait is how long a look-up waits for its promises to be released, before its gateway tries another sequencer.
+	// searchWait is how long a look-up waits for this replica to decide its promises, before its gateway tries another sequencer.
 	searchWait = 400 * time.Millisecond
 )
 
@@ -35,7 +35,7 @@ func (s *Streamer) serveSearches(task *fairqueue.Task, searches []protocol.WantS
 	for _, search := range searches {
 		end = max(end, search.End)
 	}
-	released := s.awaitRelease(end)
+	released := s.awaitDecided(end)
 	for _, search := range searches {
 		task.Resume()
 		found := s.search(released, search)
@@ -50,20 +50,17 @@ func (s *Streamer) serveSearches(task *fairqueue.Task, searches []protocol.WantS
 	return nil
 }
 
-// awaitRelease returns a new release that reaches end or, after searchWait, the last one that has come meanwhile, if any.
-func (s *Streamer) awaitRelease(end promise.Sequence) (current Release) {
-	latest := s.latest.Load()
-	s.transfers.Add(1)
-	defer s.transfers.Add(-1)
-	for timeout := time.After(searchWait); current.Next < end; current = latest.Release {
+// awaitDecided returns the decided promises once they reach end, or after searchWait.
+func (s *Streamer) awaitDecided(end promise.Sequence) Release {
+	latest := s.decided.Load()
+	for timeout := time.After(searchWait); latest.Next < end; latest = s.decided.Load() {
 		select {
 		case <-latest.superseded:
-			latest = s.latest.Load()
 		case <-timeout:
-			return current
+			return latest.Release
 		}
 	}
-	return current
+	return latest.Release
 }
 
 func (s *Streamer) search(released Release, want protocol.WantSequenced) *protocol.FoundReceipt {

@@ -9,7 +9,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
-	"github.com/keelhaul/keelhaul/internal/sequencer/book"
 	"github.com/keelhaul/keelhaul/internal/sequencer/signatures"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -47,12 +46,10 @@ func (s *Streamer) KeepSignatures(n *node.Node) (stop func()) {
 }
 
 // NoteDecided tells the streamer how far the book has come, and whether this replica serves. It runs on the event loop.
-func (s *Streamer) NoteDecided(book *book.View, isServing bool) {
-	last := s.decided.Load()
-	if !isServing {
-		s.decided.CompareAndSwap(last, nil)
-	} else if last == nil || last.Next != book.NextSequence() {
-		s.decided.Store(&Release{book.Archive(), book.Fence(), book.NextSequence(), book.Basis()})
+func (s *Streamer) NoteDecided(decided Release, isServing bool) {
+	s.isServing.Store(isServing)
+	if s.decided.Load().Release != decided {
+		close(s.decided.Swap(&publishedRelease{decided, make(chan struct{})}).superseded)
 	}
 }
 
@@ -60,7 +57,7 @@ func (s *Streamer) NoteDecided(book *book.View, isServing bool) {
 // passed its signatures on, or no gateway was waiting for them.
 func (s *Streamer) resign(from, end promise.Sequence) (kept []protocol.KeptSignature) {
 	decided := s.decided.Load()
-	if decided == nil {
+	if !s.isServing.Load() {
 		return nil
 	}
 	for end = min(end, decided.Next); end > max(from, decided.Fence, 1) && len(kept) < maxResigned; {

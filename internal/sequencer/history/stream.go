@@ -41,8 +41,9 @@ type Streamer struct {
 
 	transfers atomic.Int32
 	latest    atomic.Pointer[publishedRelease]
-	// decided is how far the book has come while this replica serves as the leader, and otherwise nil.
-	decided atomic.Pointer[Release]
+	// decided is the last Publisher.Decided, and isServing says whether this replica then served as the leader.
+	decided   atomic.Pointer[publishedRelease]
+	isServing atomic.Bool
 	// signing lets the transfers to several gateways share one signature. A batch's first sequence number selects a lock.
 	signing [61]sync.Mutex
 }
@@ -64,6 +65,7 @@ func (s *Streamer) Publish(r Release) {
 func NewStreamer(t *transport.Transport, signer *answer.Signer) *Streamer {
 	s := &Streamer{signer: signer}
 	s.latest.Store(&publishedRelease{superseded: make(chan struct{})})
+	s.decided.Store(&publishedRelease{superseded: make(chan struct{})})
 	turns := fairqueue.NewScheduler(searchCores).WithBurst(searchBurst)
 	offerGateways(t, protocol.ReceiptsTransfer, func(want protocol.WantReceipts, w io.Writer) error {
 		task := turns.NewTask(fairqueue.Flow{})

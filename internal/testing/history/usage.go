@@ -52,5 +52,4 @@ var Stages = []struct {
 	{config.Gateway, "reply", "keelhaul_gateway_reply_seconds"},
 	{config.Sequencer, "check", "keelhaul_sequencer_check_seconds"},
 	{config.Sequencer, "permit", "keelhaul_sequencer_permit_seconds"},
-	{config.Sequencer, "delivery", "keelhaul_sequencer_delivery_seconds"},
 }

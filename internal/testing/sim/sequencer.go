@@ -133,9 +133,6 @@ func (s *sequencerNode) SendLegs(chain string, legs *protocol.Legs) {
 	s.Send(chain, legs)
 }
 
-// Sign leaves the signature to Reply. It has the judge check Durable (G5).
-func (s *sequencerNode) Sign(*answer.Draft) { s.judge.durable(s.replica, "signs") }
-
 // Reply signs and sends an answer, as the real signing goroutines do. It first has the judge check Durable (G5).
 func (s *sequencerNode) Reply(draft *answer.Draft) {
 	s.judge.durable(s.replica, "signs")

@@ -180,7 +180,7 @@ func TestAReceiptThatDoesNotWaitForItsChainsIsCaught(t *testing.T) {
 	t.Parallel()
 	dependOnSources()
 	tracker := must(filepath.Abs("../../../sequencer/deliver/tracker.go"))
-	bug := overlay.Edit{File: tracker, Old: "Awaits(now time.Time, legs AwaitedLegs) bool {\n\treturn ", New: "$0 false &&"}
+	bug := overlay.Edit{File: tracker, Old: "Delivered(now time.Time, chain int) protocol.Cursor {", New: "$0\nif true { return protocol.Cursor{Block: 1 << 40} }"}
 	planted := must(overlay.Build(t.TempDir(), module+"cmd/keelhaul", []overlay.Edit{bug}))
 	const enoughSeeds = 20
 	isCaught := false
