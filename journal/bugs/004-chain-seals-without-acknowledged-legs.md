@@ -8,5 +8,5 @@
 - **Fix:** A chain fsyncs legs before it acknowledges them. One that lacks legs all the same, as on an old copy of its disk, waits for
   them until just before the deadline, and no longer for 15 s. See [one-rule-for-sealing.md](../one-rule-for-sealing.md).
 - **Cost:** One more fsync for each receipt. A chain that starts while the sequencers are down answers no reads until they are back.
-- **Test:** `TestAcknowledgedLegsOutlastTheLossOfTheLogsUnsyncedEnd`, `TestABlockThatLostSomeOfItsLegsWaitsForTheSequencers` and
+- **Test:** `TestALegIsAcknowledgedOnlyOnceItIsFsynced`, `TestABlockThatLostSomeOfItsLegsWaitsForTheSequencers` and
   `TestARestartedChainWaitsForSilentSequencersBeforeItSeals`.

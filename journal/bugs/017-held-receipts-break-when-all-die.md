@@ -9,5 +9,6 @@
   chain that is down or far behind. Such a chain also waits for the legs before it seals. The stream and look-ups do not wait for a
   failing chain. See [one-rule-for-sealing.md](../one-rule-for-sealing.md).
 - **Cost:** A round trip to its chains for each receipt. When a chain fails, its last requests get `outcome_unknown` after 4.5 s.
-- **Test:** `TestAReceiptIsSignedOnlyOnceItsChainHasTheLegs`, `TestASlowChainDelaysOnlyTheReceiptsThatNameIt` and
-  `TestNoReceiptLeavesWhileAFailingChainLacksItsLeg`.
+- **Test:** `TestASlowChainDelaysOnlyTheReceiptsThatNameIt` and `TestNoReceiptLeavesWhileAFailingChainLacksItsLeg`.
+- **Later:** Since blocks wait for the log, only an outage of 25 s can break such a receipt. From release 6 on, a receipt waits for its chains
+  only [if its client asks](../receipt-at-the-commit.md).

@@ -400,7 +400,7 @@ The command removes the last three from a bug that is no longer open.
 | 376 | [A reader of events is stuck for good if the gateway's link to the oracles is slow](376-reader-stuck-on-slow-link.md) | fixed |
 | 377 | [`eth_call` ignores its gas limit, and viem's `stateOverride` and `getRawTransaction` fail](377-trials-and-raw-transactions.md) | fixed |
 | 378 | [The sequencers go on selling promises after settlement has gone back to a backup](378-restored-settlement-gets-promises.md) | fixed |
-| 379 | [A healthy chain seals no block for 4 s, waiting for legs that cannot come](379-seal-two-seconds-late.md) | open |
+| 379 | [A healthy chain seals no block for 4 s, waiting for legs that cannot come](379-seal-two-seconds-late.md) | limit |
 | 380 | [A settlement leader that hears the others 1 to 2.5 s late keeps the lead, and makes half as many blocks](380-settlement-slow-under-lagging-leader.md) | fixed |
 | 381 | [After `remove-gateway`, `status` no longer names the nodes that lack the new `network.toml`](381-status-hides-old-files.md) | fixed |
 | 382 | [A burst from many accounts makes the Go client turn plain refusals into `outcome_unknown`](382-go-burst-evicts-its-own-calls.md) | fixed |
@@ -755,7 +755,7 @@ The command removes the last three from a bug that is no longer open.
 | 1520 | [One hostile sequencer could order an override, and use up the eras](1520-one-sequencer-orders-overrides.md) | partly fixed |
 | 1521 | [A stolen key does harm after its retirement, and the operator's cannot be changed](1521-stolen-key-binds-after-its-retirement.md) | open |
 | 1522 | [Only gateways can serve TLS](1522-only-gateways-can-serve-tls.md) | fixed |
-| 1523 | [An override breaks the promises whose legs it drops](1523-an-override-breaks-the-promises-whose-legs-it.md) | open |
+| 1523 | [An override breaks the promises whose legs it drops](1523-an-override-breaks-the-promises-whose-legs-it.md) | limit |
 | 1524 | [A geth that loses its disk closes its chain for long](1524-a-geth-that-loses-its-disk-closes-its.md) | open |
 | 1527 | [An override can keep chains closed for over 45 s](1527-an-override-can-keep-chains-closed-for-over.md) | open |
 | 1529 | [A genesis with an escrow of 1,000 wei, or a `largePenalty` above `maxPenalty`, was accepted](1529-absurd-collateral-in-a-genesis.md) | fixed |
@@ -776,7 +776,7 @@ The command removes the last three from a bug that is no longer open.
 | 1573 | [An offline check accepts a key that was retired after its list of signers was saved](1573-offline-checks-trust-an-old-list.md) | limit |
 | 1574 | [`memory_mib` does not bound what clients hold](1574-memorymib-does-not-bound-what-clients-hold.md) | fixed |
 | 1575 | [A call gets `exposure_limit` in a batch, and a receipt alone](1575-a-batch-has-another-default-penalty.md) | fixed |
-| 1576 | [A long split of a chain with a standby breaks promises](1576-split-chain-breaks-promises.md) | partly fixed |
+| 1576 | [A long split of a chain with a standby breaks promises](1576-split-chain-breaks-promises.md) | limit |
 | 1577 | [A receipt waited for only one of the two nodes of its chain](1577-receipt-waits-for-one-node-of-two.md) | fixed |
 | 1578 | [G35 excused a rollback of under 50 ms](1578-g35-excused-a-short-rollback.md) | fixed |
 | 1579 | [G35 excused sequencers that passed over a late chain](1579-g35-excused-a-late-chain.md) | fixed |
@@ -788,7 +788,7 @@ The command removes the last three from a bug that is no longer open.
 | 1590 | [Sixteen accounts could keep everybody's partial payouts out](1590-others-block-partial-payouts.md) | fixed |
 | 1591 | [Busy addresses keep newcomers out of a full gateway](1591-busy-addresses-keep-newcomers-out-of-a-full.md) | partly fixed |
 | 1593 | [After a long split of a chain's two nodes, the judge passed any missed leg](1593-after-a-long-split-of-a-chains-two.md) | fixed |
-| 1594 | [A pause of all sequencers until the deadlines breaks decided promises](1594-a-pause-of-all-sequencers-until-the-deadlines.md) | partly fixed |
+| 1594 | [A pause of all sequencers until the deadlines breaks decided promises](1594-a-pause-of-all-sequencers-until-the-deadlines.md) | limit |
 | 1595 | [The judge passed a promise for a sealed block if most sequencers died in a stall](1595-the-judge-passed-a-promise-for-a-sealed.md) | fixed |
 | 1596 | [Changes of replicas amid faults excused every wait and miss](1596-changes-of-replicas-excused-everything.md) | fixed |
 | 1597 | [A successor can misplace ether once most members have lost data](1597-a-successor-can-misplace-ether.md) | fixed |

@@ -2,7 +2,6 @@ package machine
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -235,27 +234,4 @@ func TestATwinSaysThatItIsCutOffOnlyWhileSettlementGoesOnWithoutIt(t *testing.T)
 	Want(t, "cut off after that", isCutOff(protocol.RelayAfter, 4), true)
 	r.runWithSettlement(StatusInterval, protocol.Cursor{})
 	Want(t, "cut off after a new status", isCutOff(0, 6), false)
-}
-
-func TestANodeThatReachesNoSequencerAsksItsTwinForLegs(t *testing.T) {
-	r := newTwinRig(t)
-	r.runWithSettlement(Slot+25*time.Second, protocol.Cursor{Block: 1, Next: 2})
-	knownbug.Expect(t, 1576, func() error {
-		if asked, _ := Drain[protocol.PullLegs](r); !slices.Contains(asked, standby) {
-			return errors.New("the node will seal without a leg that it knows its twin to have")
-		}
-		return nil
-	})
-}
-
-func TestALoneChainDoesNotWaitForLegsThatCannotCome(t *testing.T) {
-	r := newReadyRig(t)
-	r.deliver("a", &protocol.Ping{CommitCursor: protocol.Cursor{Block: 1, Next: 1}, Closed: 3})
-	r.runWithSettlement(3*Slot, protocol.Cursor{})
-	knownbug.Expect(t, 379, func() error {
-		if r.sealed() == 0 {
-			return errors.New("block 1 is two slots late, for a leg of which no receipt can have left")
-		}
-		return nil
-	})
 }

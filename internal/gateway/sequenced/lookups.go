@@ -45,7 +45,7 @@ func (f *Feed) lastReceiptIn(batches []protocol.SequencedBatch, want protocol.Wa
 }
 
 // Receipt returns the receipt of a recorded promise, or nil. If that has left the sequencers' archives, it is rebuilt from the
-// batch's signature, and from statementsOf that batch. Only a promise that isJudged is certainly released.
+// batch's signature, and from statementsOf that batch. A promise that isJudged needs no search of an archive.
 func (f *Feed) Receipt(
 	ctx context.Context, p *promise.Promise, isJudged bool, statementsOf func(first promise.Sequence, count uint32) []byte,
 ) *promise.Receipt {

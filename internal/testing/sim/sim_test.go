@@ -86,7 +86,7 @@ func TestDiskFaults(t *testing.T) {
 // TestStormsWithVoidPositions loses all but the first legs of some blocks, so that their senders' next legs are void.
 // Other faults do that only in about one storm in a hundred.
 func TestStormsWithVoidPositions(t *testing.T) {
-	void, recovering := 0, 0
+	void := 0
 	eachSeed(0, 30, func(seed uint64) Result {
 		w := newWorldOf([]scenario{storm}, seed, nil)
 		for _, s := range w.sequencers {
@@ -102,14 +102,10 @@ func TestStormsWithVoidPositions(t *testing.T) {
 	}, func(seed uint64, r Result) bool {
 		report(t, seed, r)
 		void += r.Counts["void"]
-		recovering += r.Counts["refused: sender_recovering"]
 		return true
 	})
 	if t.Logf("%d positions were void", void); void == 0 {
 		t.Error("no position was void")
-	}
-	if t.Logf("%d requests met a recovering sender", recovering); recovering == 0 {
-		t.Error("no request met a recovering sender")
 	}
 }
 

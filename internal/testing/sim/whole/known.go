@@ -13,7 +13,6 @@ type knownBug int
 const (
 	walletIsNotTold    knownBug = 13
 	prunedHashIsDenied knownBug = 143
-	legsAreDropped     knownBug = 1523
 	noCopyIsLeft       knownBug = 1599
 	senderInDoubt      knownBug = 1600
 	slowNonceCheck     knownBug = 1601
@@ -30,8 +29,7 @@ type ceiling struct {
 var ceilings = map[knownBug]ceiling{
 	walletIsNotTold:    {0.003, 2 * userCount},
 	prunedHashIsDenied: {0.001, 100},
-	legsAreDropped:     {0.001, 4 * userCount}, // It counts each leg.
-	noCopyIsLeft:       {0.025, 1000},          // It counts each leg, block, claim and payout.
+	noCopyIsLeft:       {0.025, 1000}, // It counts each leg, block, claim and payout.
 	senderInDoubt:      {0.005, 2 * userCount},
 	slowNonceCheck:     {0.012, userCount},
 	slowAfterSettling:  {0.005, 2 * userCount},

@@ -13,6 +13,7 @@ import (
 // These bugs explain no violation. They only name scripts.
 const (
 	suretyPaysForOutage   = 1508
+	legsAreDropped        = 1523
 	chainIsCutOff         = 1576
 	etherIsMisplaced      = 1597
 	deadNodeIsAwaited     = 24

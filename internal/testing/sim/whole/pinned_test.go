@@ -64,8 +64,9 @@ func passPinned(t *testing.T, bug knownBug, least uint64, event string) {
 	}
 }
 
-func TestAnOverrideDropsNoLeg(t *testing.T) {
-	knownbug.Expect(t, 1523, playPinned(t, legsAreDropped))
+// Guarantees: G22.
+func TestAnOverrideDropsOnlyUndeliveredLegs(t *testing.T) {
+	passPinned(t, legsAreDropped, 2, droppedByAnOverride)
 }
 
 func TestARequestThatExpiresAfterAnOverrideIsToldSo(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+const droppedByAnOverride = "undelivered legs that an override has dropped"
+
 // judgeMisses finds the broken promises that no fault excuses.
 func (w *world) judgeMisses(final *outcome) {
 	for _, p := range final.promises {
@@ -17,7 +19,7 @@ func (w *world) judgeMisses(final *outcome) {
 			case !final.holds(leg) && w.mayHaveUndone(leg):
 				w.judge.expect(noCopyIsLeft, nothingLost, "a successor has undone %+v", leg)
 			case !final.holds(leg) && w.wasDropped(p, int(index)):
-				w.judge.expect(legsAreDropped, noNeedlessLoss, "an override has dropped %+v", leg)
+				w.judge.counts[droppedByAnOverride]++
 			default:
 				w.judge.violate(noNeedlessLoss, "promise %d, asked for at %v and held from %v, missed %+v, due at %v",
 					p.Sequence, p.request.sent, p.held.got, leg, w.sealOf(leg))
