@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -45,8 +46,18 @@ func (n *HandStarted) Config() *config.Network {
 // Start starts each node that does not run, and each geth of a founding chain. It waits until all are ready.
 func (n *HandStarted) Start() {
 	n.t.Helper()
+	n.StartWithout()
+	n.Run("status --wait", Timeout.String())
+}
+
+// StartWithout is Start for all nodes but some, and waits for nothing.
+func (n *HandStarted) StartWithout(absent ...string) {
+	n.t.Helper()
 	network := n.Config()
 	for _, node := range network.Nodes {
+		if slices.Contains(absent, node.Name) {
+			continue
+		}
 		args := devnet.NodeArgs(node, network.Dir, devnet.DataDir(n.Dir, node.Name))
 		if devnet.HasEngine(network.Genesis, node) {
 			name := devnet.EngineName(node.Name)
@@ -56,7 +67,6 @@ func (n *HandStarted) Start() {
 		}
 		n.start(node.Name, args)
 	}
-	n.Run("status --wait", Timeout.String())
 }
 
 func (n *HandStarted) start(name string, args []string) {

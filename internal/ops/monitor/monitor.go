@@ -71,7 +71,8 @@ type nodeStatus struct {
 	// GatewayNames comes from a sequencer.
 	GatewayNames []string
 
-	// Unheard and Replicas come from a sequencer or a settlement member.
+	// These fields come from a sequencer or a settlement member. Slow says how it is slower than its peers, if it is.
+	Slow     string
 	Unheard  []string
 	Replicas *protocol.ReplicaList
 

@@ -18,7 +18,7 @@ type Overview struct {
 	TimeMs int64 `json:"timeMs"`
 	// Problems describes what is wrong, with the most serious problem first.
 	Problems []string `json:"problems"`
-	// Notes describes what is left to do, and harms nothing meanwhile.
+	// Notes describes what is left to do or is slow, and stops nothing meanwhile.
 	Notes []string `json:"notes,omitempty"`
 	// Leader is the name of the sequencer that serves requests. It is empty if no sequencer does.
 	Leader string `json:"leader"`
@@ -38,7 +38,7 @@ type Overview struct {
 
 	// collateralProblems counts the Problems that only a deposit mends.
 	collateralProblems int
-	// quoted has, by the index of each problem that is in a node's own words, that node's name.
+	// quoted has, by the index of each problem that is in a node's own words, the names of the nodes that have it.
 	quoted map[int]string
 }
 
@@ -47,7 +47,7 @@ func (o *Overview) Public() *Overview {
 	public := *o
 	public.Problems = slices.Clone(o.Problems)
 	for i, name := range o.quoted {
-		public.Problems[i] = name + " has a problem, which keelhaul status describes"
+		public.Problems[i] = "keelhaul status describes a problem of " + name
 	}
 	return &public
 }
@@ -125,14 +125,7 @@ type Ether struct {
 func summarize(network *config.Network, nodes []config.Node, now time.Time, statuses []*nodeStatus) *Overview {
 	o := &Overview{TimeMs: now.UnixMilli(), Problems: []string{}, quoted: map[int]string{}}
 	statuses = o.dropOtherNetworks(network.Genesis.Hash(), statuses)
-	for _, isOfSettlement := range []bool{true, false} { // The other nodes' problems may only follow from settlement's.
-		for i, s := range statuses {
-			if s != nil && s.Problem != "" && (nodes[i].Role == config.Settlement) == isOfSettlement {
-				o.quoted[len(o.Problems)] = s.Name
-				o.report("%s: %s", s.Name, s.Problem)
-			}
-		}
-	}
+	o.quoteProblems(nodes, statuses)
 	byRole := map[config.Role][]*nodeStatus{}
 	for i, s := range statuses {
 		if role := nodes[i].Role; s != nil {
@@ -146,9 +139,11 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 			c.ChainBlocks = s.ChainBlocks
 		}
 	}
-	o.readSequencers(byRole[config.Sequencer])
+	if o.readSequencers(byRole[config.Sequencer]); o.Leader == "" {
+		o.report("no sequencer leads, so no promises are made%s", allDown(nodes, config.Sequencer, byRole))
+	}
 	if !slices.ContainsFunc(byRole[config.Settlement], func(s *nodeStatus) bool { return s.Leader }) {
-		o.report("settlement has no leader, so nothing becomes final")
+		o.report("settlement has no leader, so nothing becomes final%s", allDown(nodes, config.Settlement, byRole))
 	}
 	o.readVerdicts(slices.Concat(byRole[config.Oracle], byRole[config.Settlement]))
 	o.checkCollateral(genesis.InEther(*network.Genesis.Bond))
@@ -167,6 +162,7 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 	o.checkReach(slices.Concat(byRole[config.Sequencer], byRole[config.Settlement], byRole[config.Gateway]))
 	o.checkFitness(newSurvey(nodes, statuses))
 	o.checkCrowding(byRole[config.Gateway])
+	o.noteSlowNodes(statuses)
 	return o
 }
 
@@ -261,11 +257,9 @@ func (o *Overview) readSequencers(replicas []*nodeStatus) {
 			o.chain(health.Name).ChainHealth = health
 		}
 	}
-	if newest == nil || !newest.Leader {
-		o.report("no sequencer leads, so no promises are made")
-		return
+	if newest != nil && newest.Leader {
+		o.Leader = newest.Name
 	}
-	o.Leader = newest.Name
 }
 
 // readVerdicts takes the newest totals among the ready oracles and settlement members, and reports nodes whose digests

@@ -2,6 +2,7 @@ package witnesses
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
@@ -12,6 +13,7 @@ const (
 	LaterPromiseWarning     = "others know a later promise; if no other sequencer leads, restore the newest disk or use keelhaul admin override"
 	otherHistoryWarning     = "others know a later promise, of a history that the sequencers have lost; use keelhaul admin override"
 	silentWitnessWarning    = "a node that may know a later promise does not answer, or cannot prove what it says"
+	silentPeerWarning       = "waits for a sequencer that may know a later promise; start it, or run keelhaul admin replace"
 	silentSettlementWarning = "waits for settlement, which has no leader or is out of reach; see what its members report"
 	missingVoterWarning     = "the best log has a voter that network.toml lacks; restore the newest disk or that entry, or use keelhaul admin override"
 )
@@ -48,6 +50,9 @@ func (w *Guard) Problem(now time.Time) string {
 	}
 	if _, isIssued := w.eras.IssuedEra(); !isIssued {
 		return silentSettlementWarning
+	}
+	if i := slices.IndexFunc(w.peers(), func(peer string) bool { return slices.Contains(verdict.Awaited, peer) }); i >= 0 {
+		return silentPeerWarning + naming(w.peers()[i])
 	}
 	if len(verdict.Awaited) > 0 {
 		return silentWitnessWarning + "; " + verdict.Remedy()
