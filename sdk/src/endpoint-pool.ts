@@ -236,7 +236,7 @@ export class EndpointPool {
     const call = new RpcCall([], (slots: { accepting: boolean }[]) => slots.some((slot) => slot.accepting))
     await send(link, { name: 'keelhaul_slots' }, [call], false)
     if (call.outcome.error || !call.outcome.result) return
-    if ((await findBetter(link, [this.links[this.preferred % this.links.length] as Link])).better) return
+    if (await findBetter(link, [this.links[this.preferred % this.links.length] as Link])) return
     this.preferred = 0
     this.toFirst.done()
   }

@@ -6,9 +6,8 @@ import type { Link } from './link.js'
 /** A client checks its gateway after `slowCallsToCheck` calls that each took this long or longer. */
 const slowCallMs = 8
 const slowCallsToCheck = 3
-/** The least time between two checks. It doubles while the leader is far away and no gateway is better. */
+/** The least time between two checks. */
 const checkPauseMs = 1_000
-const maxCheckPauseMs = 16_000
 /** The least round trip to the leader with which a gateway can limp. */
 const farLeaderMs = 5
 
@@ -21,7 +20,11 @@ export type Way = { toGatewayMs: number; toLeaderMs: number }
  */
 export function limpsBeside(own: Way, other: Way): boolean {
   const isQuicker = other.toGatewayMs + other.toLeaderMs < ((own.toGatewayMs + own.toLeaderMs) * 3) / 4 - 3
-  return isQuicker && own.toLeaderMs >= farLeaderMs && own.toLeaderMs >= 3 * other.toLeaderMs
+  return isQuicker && isFarBeside(own, other)
+}
+
+function isFarBeside(own: Way, other: Way): boolean {
+  return own.toLeaderMs >= Math.max(farLeaderMs, 3 * other.toLeaderMs)
 }
 
 /** Measures the way through a gateway, if that answers and has a leader. It never fails. */
@@ -39,27 +42,26 @@ async function probeWay(link: Link, signal: AbortSignal): Promise<Way | undefine
 }
 
 /**
- * Finds the first of `others` beside which a gateway limps. They are probed only if the leader is far from that gateway,
- * and each twice, since the first probe may have to connect.
+ * Finds the first of `others` beside which a gateway limps. They are probed only if the leader is far from that gateway. A
+ * probe may have to connect, so both are probed again if the other is nearer to the leader.
  */
-export async function findBetter(link: Link, others: readonly Link[]): Promise<{ better?: Link | undefined; isFar: boolean }> {
+export async function findBetter(link: Link, others: readonly Link[]): Promise<Link | undefined> {
   const signal = AbortSignal.timeout(maxCheckMs)
   const first = await probeWay(link, signal)
-  const own = first && first.toLeaderMs >= farLeaderMs && (await probeWay(link, signal))
-  if (!own) return { isFar: false }
+  if (!first || first.toLeaderMs < farLeaderMs) return undefined
   const ifBetter = async (other: Link) => {
-    await probeWay(other, signal)
-    const way = await probeWay(other, signal)
-    if (!way || !limpsBeside(own, way)) throw new Error('it is no better')
+    const itsFirst = await probeWay(other, signal)
+    const own = itsFirst && isFarBeside(first, itsFirst) && (await probeWay(link, signal))
+    const way = own && (await probeWay(other, signal))
+    if (!own || !way || !limpsBeside(own, way)) throw new Error('it is no better')
     return other
   }
-  return { better: await Promise.any(others.map(ifBetter)).catch(() => undefined), isFar: true }
+  return Promise.any(others.map(ifBetter)).catch(() => undefined)
 }
 
 /** Says when to check whether a client's gateway limps. */
 export class Limps {
   private slowCalls = 0
-  private pauseMs = 0
   private dueMs = -Infinity
 
   /** Is given the time that a call for a promise took at a gateway. Returns a better gateway, if a check is due and finds one. */
@@ -68,9 +70,8 @@ export class Limps {
     if (++this.slowCalls < slowCallsToCheck || performance.now() < this.dueMs) return undefined
     this.slowCalls = 0
     this.dueMs = Infinity
-    const { better, isFar } = await findBetter(link, alternativesTo(link, links))
-    this.pauseMs = isFar && !better ? Math.min(Math.max(2 * this.pauseMs, checkPauseMs), maxCheckPauseMs) : checkPauseMs
-    this.dueMs = performance.now() + this.pauseMs
+    const better = await findBetter(link, alternativesTo(link, links))
+    this.dueMs = performance.now() + checkPauseMs
     return better
   }
 }

@@ -18,9 +18,8 @@ const (
 	// A client checks its gateway after slowCallsToCheck calls that each took slowCall or longer.
 	slowCall         = 8 * time.Millisecond
 	slowCallsToCheck = 3
-	// checkPause is the least time between two checks. It doubles, up to maxCheckPause, while the leader is far away and no
-	// gateway is better.
-	checkPause, maxCheckPause = time.Second, 16 * time.Second
+	// checkPause is the least time between two checks.
+	checkPause = time.Second
 	// farLeader is the least round trip to the leader with which a gateway can limp.
 	farLeader = 5 * time.Millisecond
 )
@@ -32,8 +31,10 @@ type Way struct{ ToGateway, ToLeader time.Duration }
 // far better shape, so that clients do not crowd from one overloaded gateway to the next.
 func (w Way) LimpsBeside(other Way) bool {
 	isQuicker := other.ToGateway+other.ToLeader < (w.ToGateway+w.ToLeader)*3/4-3*time.Millisecond
-	return isQuicker && w.ToLeader >= farLeader && w.ToLeader >= 3*other.ToLeader
+	return isQuicker && w.isFarBeside(other)
 }
+
+func (w Way) isFarBeside(other Way) bool { return w.ToLeader >= max(farLeader, 3*other.ToLeader) }
 
 var leaderTiming = regexp.MustCompile(`\bleader;dur=([0-9]{1,7}(?:\.[0-9]+)?)`)
 
@@ -60,35 +61,39 @@ func probeWay(ctx context.Context, gateway string) (way Way, ok bool) {
 	return way, ok
 }
 
-// findBetter returns the first of others beside which a gateway limps, or "". isFar says that the leader is far from that
-// gateway. Only then are others probed, each twice, since the first probe may have to connect.
-func findBetter(gateway string, others []string) (better string, isFar bool) {
+// findBetter returns the first of others beside which a gateway limps, or "". They are probed only if the leader is far from
+// that gateway. A probe may have to connect, so both are probed again if the other is nearer to the leader.
+func findBetter(gateway string, others []string) string {
 	ctx, cancel := context.WithTimeout(context.Background(), maxCheck)
 	defer cancel()
-	if first, ok := probeWay(ctx, gateway); !ok || first.ToLeader < farLeader {
-		return "", false
+	first, ok := probeWay(ctx, gateway)
+	if !ok || first.ToLeader < farLeader {
+		return ""
 	}
-	own, ok := probeWay(ctx, gateway)
-	if !ok {
-		return "", false
+	isBetter := func(other string) bool {
+		if way, ok := probeWay(ctx, other); !ok || !first.isFarBeside(way) {
+			return false
+		}
+		own, ownOK := probeWay(ctx, gateway)
+		way, ok := probeWay(ctx, other)
+		return ownOK && ok && own.LimpsBeside(way)
 	}
 	others = others[:min(len(others), maxAlternatives)]
 	found := make(chan string, len(others))
 	for _, other := range others {
 		go func() {
-			probeWay(ctx, other)
-			if way, ok := probeWay(ctx, other); !ok || !own.LimpsBeside(way) {
+			if !isBetter(other) {
 				other = ""
 			}
 			found <- other
 		}()
 	}
 	for range others {
-		if better = <-found; better != "" {
-			break
+		if better := <-found; better != "" {
+			return better
 		}
 	}
-	return better, true
+	return ""
 }
 
 // othersAfter returns the servers but one, beginning with the next after it.
@@ -102,13 +107,12 @@ type Limps struct {
 	mu         sync.Mutex
 	slowCalls  int
 	isChecking bool
-	pause      time.Duration
 	dueAt      time.Time
 }
 
 // Note is given the time that a call for a promise took at a gateway. If a check is due, it runs in the background, and
-// ends by calling checked with a better gateway, or with "".
-func (l *Limps) Note(took time.Duration, gateway string, gateways []string, checked func(better string)) {
+// calls leaveFor if it finds a better gateway.
+func (l *Limps) Note(took time.Duration, gateway string, gateways []string, leaveFor func(better string)) {
 	if took < slowCall || len(gateways) < 2 {
 		return
 	}
@@ -119,15 +123,12 @@ func (l *Limps) Note(took time.Duration, gateway string, gateways []string, chec
 	}
 	l.slowCalls, l.isChecking = 0, true
 	go func() {
-		better, isFar := findBetter(gateway, othersAfter(gateway, gateways))
-		checked(better)
+		if better := findBetter(gateway, othersAfter(gateway, gateways)); better != "" {
+			leaveFor(better)
+		}
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if !isFar || better != "" {
-			l.pause = 0
-		}
-		l.pause = min(max(2*l.pause, checkPause), maxCheckPause)
-		l.isChecking, l.dueAt = false, time.Now().Add(l.pause)
+		l.isChecking, l.dueAt = false, time.Now().Add(checkPause)
 	}()
 }
 
@@ -138,8 +139,6 @@ func (p *Pool) LeaveIfLimping(took time.Duration, gateway string) {
 		return
 	}
 	p.limps.Note(took, gateway, urls, func(better string) {
-		if i := slices.Index(urls, better); i >= 0 {
-			p.preferred.CompareAndSwap(preferred, int32(i))
-		}
+		p.preferred.CompareAndSwap(preferred, int32(slices.Index(urls, better)))
 	})
 }

@@ -59,8 +59,7 @@ func IsWorthReturning(gateway, current string) bool {
 	if Direct.Call(ctx, gateway, &slots, "keelhaul_slots") != nil || !slices.Contains(slots, slot{true}) {
 		return false
 	}
-	better, _ := findBetter(gateway, []string{current})
-	return better == ""
+	return findBetter(gateway, []string{current}) == ""
 }
 
 // ReturnIfDue makes a pool of gateways prefer its first again once that is worth it. Call it with each use of the

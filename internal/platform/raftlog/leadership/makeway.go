@@ -195,6 +195,9 @@ func (j *Judge) ruleOnFailure(passed time.Duration, couldSucceed func(id uint64)
 	}
 	j.outbidFor = patience - handOverInterval
 	p.chosenAt = j.links.ran
+	if j.reach.Delay > j.links.TolerableDelay/2 { // A shortage of processors does not show in what a follower's receipt would take.
+		j.takeHandicap(j.reach.Delay)
+	}
 	return &Ruling{Successor: id, Evidence: []any{
 		"fit", j.offer.isFit, "gateways", j.offer.gateways, "roundTrip", j.links.answerTime(0),
 		"disk", max(j.links.ownWrites.usual, j.diskDelay), "gatewaysAndProcessors", j.reach.Delay,

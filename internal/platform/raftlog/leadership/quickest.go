@@ -31,6 +31,10 @@ type race struct {
 	madeWayAt, handicapEnds time.Duration
 }
 
+func (j *Judge) takeHandicap(receipt time.Duration) {
+	j.race = race{handicap: receipt, madeWayAt: j.links.ran, handicapEnds: j.links.ran + shortHandicap}
+}
+
 func isClearlyQuicker(quick, slow time.Duration) bool { return quick < slow*4/5-leastGain }
 
 // receiptTime is the measure. A leader commits without its own disk, but only with all the more of its followers, and it
@@ -71,7 +75,7 @@ func (j *Judge) patienceWith(p *Link) time.Duration {
 		own.receipt -= max(own.toGateways-peer.toGateways-p.usualTrip.Value(), 0)
 	}
 	switch {
-	case peer.receipt == 0 || own.receipt <= 0 || peer.gateways < own.gateways || j.outbids(own, peer):
+	case peer.receipt == 0 || own.receipt <= 0 || peer.gateways < own.gateways:
 		return 0
 	case isClearlyQuicker(peer.receipt, own.receipt):
 		return speedPatience
@@ -106,7 +110,7 @@ func (j *Judge) ruleOnSpeed(passed time.Duration, couldSucceed func(id uint64) b
 	for _, p := range j.links.all {
 		p.aheadFor = min(p.aheadFor, speedPatience-handOverInterval)
 	}
-	j.race = race{handicap: j.offer.receipt, madeWayAt: j.links.ran, handicapEnds: j.links.ran + shortHandicap}
+	j.takeHandicap(j.offer.receipt)
 	return &Ruling{Successor: bestID, IsByOrder: j.patienceWith(best) == favorPatience, Evidence: []any{
 		"receipt", j.offer.receipt, "itsReceipt", best.offer.receipt, "roundTrip", j.links.usualAnswerTime(0),
 		"disk", j.links.usualWrite.Value(), "toGateways", j.reach.RoundTrip, "stalls", j.reach.Stall,

@@ -28,9 +28,7 @@ type betterGateway struct {
 func (g *Generator) noteWait(gateway int, waited time.Duration) {
 	check := &g.limps[gateway]
 	check.Note(waited, g.gateways[gateway], g.gateways, func(better string) {
-		if better != "" {
-			check.found.Store(&betterGateway{slices.Index(g.gateways, better), time.Now()})
-		}
+		check.found.Store(&betterGateway{slices.Index(g.gateways, better), time.Now()})
 	})
 }
 
