@@ -21,15 +21,27 @@ type heardHeartbeat struct {
 	*protocol.Heartbeat
 	at    time.Time
 	rules *genesis.Genesis
+	// handOverAt is when a sequencer last said that it hands over, if that was after the heartbeat.
+	handOverAt time.Time
+}
+
+// noteHandOver is given the time of a heartbeat in which a sequencer says that it hands over. It runs on the event loop.
+func (g *gateway) noteHandOver(now time.Time) {
+	if last := g.lastHeartbeat.Load(); last != nil {
+		noted := *last
+		noted.handOverAt = now
+		g.lastHeartbeat.Store(&noted)
+	}
 }
 
 // hasTermsToFix reports whether a request needs fixTerms.
 func hasTermsToFix(r *protocol.Request) bool { return r.NamesBlocksAhead || r.ExpiresAtMs != 0 }
 
 // allowance returns the transitAllowance of a request that is read now, or 0 if a fault is known to delay it: the gateway
-// has stood still since the request may have arrived, or has no leader, or one that has fallen silent.
+// has stood still since the request may have arrived, or has no leader, or one that has fallen silent. A hand-over is no fault.
 func (h *heardHeartbeat) allowance(arrived, now time.Time, hasLeader bool) time.Duration {
-	if arrived.Before(now) || !hasLeader || now.Sub(h.at) >= maxHeartbeatGap {
+	isServed := (hasLeader && now.Sub(h.at) < maxHeartbeatGap) || now.Sub(h.handOverAt) < transitAllowance
+	if arrived.Before(now) || !isServed {
 		return 0
 	}
 	return transitAllowance

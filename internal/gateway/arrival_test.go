@@ -17,7 +17,7 @@ import (
 func TestARequestNamesTheBlocksThatWereOpenAtItsArrival(t *testing.T) {
 	now := time.Now()
 	rules := genesis.Default(now)
-	heard := &heardHeartbeat{&protocol.Heartbeat{Slots: []protocol.OpenSlot{{ClosedUntilMs: 7000}}}, now, rules}
+	heard := &heardHeartbeat{Heartbeat: &protocol.Heartbeat{Slots: []protocol.OpenSlot{{ClosedUntilMs: 7000}}}, at: now, rules: rules}
 	r := &protocol.Request{Txs: []ethtx.Tx{{ChainID: rules.Chains[0].ChainID}}, NamesBlocksAhead: true}
 	if heard.fixTerms(r, now.Add(300*time.Millisecond)); r.ClosedUntilMs != 7300 {
 		t.Errorf("the request is %+v", r)
@@ -33,7 +33,7 @@ func TestARequestThatExpiresTellsTheBookHowFarItsGatewaysClockIsAhead(t *testing
 		expiresAtMs, want uint64
 	}{{9000, true, 1, 9000}, {9000, true, 0, 0}, {9000, false, 1, 0}, {protocol.ClockToleranceMs, true, 1, 0}, {-9000, true, 1, 0}} {
 		slots := []protocol.OpenSlot{{TimeMs: uint64(now.UnixMilli() - c.leadMs)}}
-		heard := &heardHeartbeat{&protocol.Heartbeat{HasRelease6: c.hasRelease6, Slots: slots}, now, rules}
+		heard := &heardHeartbeat{Heartbeat: &protocol.Heartbeat{HasRelease6: c.hasRelease6, Slots: slots}, at: now, rules: rules}
 		r := &protocol.Request{Txs: []ethtx.Tx{{ChainID: rules.Chains[0].ChainID}}, ExpiresAtMs: c.expiresAtMs}
 		if heard.fixTerms(r, now); r.GatewayLeadMs != c.want || hasTermsToFix(r) != (c.expiresAtMs != 0) {
 			t.Errorf("%+v gives the lead %d", c, r.GatewayLeadMs)
@@ -50,7 +50,7 @@ func TestANewGatewayHoldsTermsUntilItHearsALeader(t *testing.T) {
 		t.Fatal("the request goes on without its terms")
 	}
 	now = now.Add(2 * time.Second)
-	h.heard = &heardHeartbeat{&protocol.Heartbeat{Slots: []protocol.OpenSlot{{ClosedUntilMs: 7000}}}, now, rules}
+	h.heard = &heardHeartbeat{Heartbeat: &protocol.Heartbeat{Slots: []protocol.OpenSlot{{ClosedUntilMs: 7000}}}, at: now, rules: rules}
 	if due := h.takeDue(now, 1); len(due) != 1 || r.ClosedUntilMs != 5000 {
 		t.Errorf("%d requests go on, and count from %d", len(due), r.ClosedUntilMs)
 	}
@@ -62,7 +62,7 @@ func TestARequestThatIsNotHeldCountsFromItsArrival(t *testing.T) {
 	countsFrom := func(beforeCutoffMs int64, want promise.BlockNumber) error {
 		slots := []protocol.OpenSlot{{ClosedUntilMs: uint64(rules.SealMs(0, 5) - beforeCutoffMs)}}
 		r := &protocol.Request{Txs: []ethtx.Tx{{ChainID: rules.Chains[0].ChainID}}, NamesBlocksAhead: true}
-		(&heardHeartbeat{&protocol.Heartbeat{Slots: slots}, now, rules}).fixTerms(r, now.Add(transitAllowance))
+		(&heardHeartbeat{Heartbeat: &protocol.Heartbeat{Slots: slots}, at: now, rules: rules}).fixTerms(r, now.Add(transitAllowance))
 		if open := rules.BlockAt(0, int64(r.ClosedUntilMs)) + 1; open != want {
 			return fmt.Errorf("it arrived %d ms before the cut-off of block 5, and may count from block %d", beforeCutoffMs, open)
 		}
@@ -79,6 +79,16 @@ func TestAStopOutlastsTheLongestCallOfTheSlowestChain(t *testing.T) {
 	rules.Chains[1].SlotMs = 12_000
 	if got := drainTimeout(rules); got <= ethrpc.InclusionTimeout(rules, 1) {
 		t.Errorf("calls are cut off after %v", got)
+	}
+}
+
+func TestARequestThatAHandOverDelaysKeepsItsAllowance(t *testing.T) {
+	now, g := time.Now(), new(gateway)
+	g.lastHeartbeat.Store(&heardHeartbeat{at: now.Add(-2 * maxHeartbeatGap)})
+	g.noteHandOver(now.Add(-maxHeartbeatGap))
+	heard, later := g.lastHeartbeat.Load(), now.Add(transitAllowance)
+	if during, failed := heard.allowance(now, now, false), heard.allowance(later, later, false); during != transitAllowance || failed != 0 {
+		t.Errorf("the allowance is %v during a hand-over, and %v once that has come to nothing", during, failed)
 	}
 }
 

@@ -127,12 +127,14 @@ func (g *gateway) Receive(now time.Time, from string, message any) {
 		g.leaderLog.Store(uint64(heartbeat.Log))
 		g.slots.note(now, heartbeat.Slots, g.node.Net.Tuning.Cutoff)
 		g.feed.NoteNext(now, heartbeat.NextSequence)
-		g.lastHeartbeat.Store(&heardHeartbeat{heartbeat, now, g.node.Net.Current()})
+		g.lastHeartbeat.Store(&heardHeartbeat{Heartbeat: heartbeat, at: now, rules: g.node.Net.Current()})
 		g.noteRestarts()
 		if awaited := g.nextHeartbeat.Swap(nil); awaited != nil {
 			awaited.slots = g.Slots()
 			close(awaited.arrived)
 		}
+	} else if isHeartbeat && heartbeat.HandsOver {
+		g.noteHandOver(now)
 	}
 }
 

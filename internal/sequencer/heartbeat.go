@@ -71,6 +71,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		Epoch:           promise.Epoch(s.Replica.Term()),
 		Counter:         s.heartbeats.sent,
 		Leading:         s.Serving(),
+		HandsOver:       s.Replica.HandsOver(),
 		Interval:        s.offer.Interval(s.now),
 		Log:             s.log.Era,
 		WantsCopies:     s.load.Level() >= load.SharesWork && s.Replica.Current(),

@@ -53,6 +53,8 @@ type Heartbeat struct {
 	LogEnd Basis `pb:"210"`
 	// RoundTripUs is what the slower round trips between the sender and this gateway have lately taken.
 	RoundTripUs uint64 `pb:"480"`
+	// HandsOver says that the sender is passing the lead on, or has just done so.
+	HandsOver bool `pb:"481"`
 	// Applied is the last entry that the sender has applied. It is zero if the sender sets no Answer.Basis.
 	Applied Basis `pb:"164"`
 }

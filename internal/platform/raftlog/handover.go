@@ -75,6 +75,9 @@ func (r *Replica) startHandOver(to uint64, extraTime time.Duration) {
 	}
 }
 
+// HandsOver reports whether this replica has begun a hand-over, and the time for that is not up. It may have ended.
+func (r *Replica) HandsOver() bool { return r.clock() < r.handOverEnds }
+
 // handOverTime returns how long a hand-over may take.
 func (r *Replica) handOverTime() time.Duration { return 2 * (r.ElectionTimeout + r.Timing().RoundTrip) }
 
