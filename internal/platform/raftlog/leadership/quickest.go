@@ -20,9 +20,10 @@ const (
 	stallsPerReceipt = 2
 
 	// A replica that has made way goes on offering what it delivered as the leader for shortHandicap, so that trouble which
-	// comes and goes does not pull the lead back and forth. If it has recovered after speedPatience, then leading itself
+	// comes and goes does not pull the lead back and forth. If it has recovered within quickRecovery, then leading itself
 	// has made it slow, and would make the others slow too. The handicap then lasts for longHandicap.
-	shortHandicap, longHandicap = 10 * time.Second, 2 * time.Minute
+	shortHandicap, longHandicap = 10 * time.Second, time.Minute
+	quickRecovery               = 600 * time.Millisecond
 )
 
 // A race is what a replica remembers of the last time that it made way for a quicker one. Its times are readings of Links.Clock.
@@ -58,7 +59,7 @@ func (j *Judge) bidReceipt(leads bool) time.Duration {
 	for _, p := range j.links.all {
 		p.aheadFor = 0
 	}
-	if now-j.madeWayAt < speedPatience && isClearlyQuicker(receipt, j.handicap) {
+	if now-j.madeWayAt < quickRecovery && isClearlyQuicker(receipt, j.handicap) {
 		j.handicapEnds = j.madeWayAt + longHandicap
 	}
 	if now < j.handicapEnds {
