@@ -44,6 +44,9 @@ type Options struct {
 	Salt common.Hash
 	// WaitFor says when the receipt comes. It is no term of the promise, so a repeat may name another stage.
 	WaitFor ReceiptStage `json:",omitzero"`
+	// Result asks for each leg's Result, for which the receipt waits up to 250 ms. Future.Results and PromiseWithResults return
+	// them. It is no term of the promise.
+	Result bool `json:",omitzero"`
 	// OnSigned is called each time that the client has signed the request, before it sends that version. Keep the argument
 	// in order to cancel, replace or repeat the request, also while it waits. If OnSigned fails, that version is not sent.
 	OnSigned func(Request) error `json:"-"`

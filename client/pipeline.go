@@ -94,6 +94,7 @@ type Future struct {
 	drafts  []draft
 	request Request
 	receipt *promise.Receipt
+	results []*Result
 	err     error
 	done    chan struct{}
 	// called is when the request was made. Its relative options count from then.

@@ -170,7 +170,9 @@ func (c *Client) acceptReceipt(f *Future, check receiptChecker) func(json.RawMes
 		if err := c.Network().checkFloor(&receipt.Promise, request); err != nil {
 			return fmt.Errorf("%w (unless an earlier copy asked for that: %w)", known("with little cover"), err)
 		}
-		f.receipt = receipt
+		if f.receipt = receipt; request.Result {
+			f.results = readResults(text, len(receipt.Promise.Legs))
+		}
 		return nil
 	}
 }
@@ -193,6 +195,7 @@ func promiseParam(txs []*types.Transaction, o *Options) (any, error) {
 		AcceptLowerPenalty bool            `json:"acceptLowerPenalty"`
 		Salt               common.Hash     `json:"salt,omitzero"`
 		WaitFor            ReceiptStage    `json:"waitFor,omitzero"`
+		Result             bool            `json:"result,omitzero"`
 	}
 	param.MaxBlocksAhead = hexutil.Uint64(o.MaxBlocksAhead)
 	if o.MinPenalty != nil {
@@ -200,7 +203,7 @@ func promiseParam(txs []*types.Transaction, o *Options) (any, error) {
 	}
 	param.Penalty, param.Beneficiary = (*hexutil.Big)(o.Penalty), o.Beneficiary
 	param.AcceptLowerPenalty = true
-	param.Salt, param.WaitFor = o.Salt, o.WaitFor
+	param.Salt, param.WaitFor, param.Result = o.Salt, o.WaitFor, o.Result
 	for _, r := range o.Blocks {
 		param.Blocks = append(param.Blocks, blockRange{hexutil.Uint64(r.ChainID), hexutil.Uint64(r.Min), hexutil.Uint64(r.Max)})
 	}

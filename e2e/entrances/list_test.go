@@ -37,6 +37,7 @@ var methodsByParams = map[string]string{
 	hash + `,"0x0"`:               `eth_getTransactionByBlockHashAndIndex eth_getUncleByBlockHashAndIndex`,
 	`"quay","eth_getBlockByNumber",["latest",true]`:    `keelhaul_readChain`,
 	`{},"eth_call",[{"to":` + address + `},"pending"]`: `keelhaul_atPending`,
+	`[{}]`: `keelhaul_getResults`,
 
 	`"newHeads"`: `eth_subscribe`,
 	`"promises"`: `keelhaul_subscribe keelhaul_getEvents keelhaul_getFullPages`,

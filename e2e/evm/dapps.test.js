@@ -5,11 +5,21 @@ import { readFileSync } from 'node:fs'
 import { describe, test } from 'node:test'
 import { promisify } from 'node:util'
 import * as ethers from 'ethers'
-import { createWalletClient, encodeFunctionData, getContract, getContractAddress, http, publicActions, toHex } from 'viem'
+import {
+  createWalletClient,
+  decodeErrorResult,
+  encodeFunctionData,
+  getContract,
+  getContractAddress,
+  http,
+  parseEventLogs,
+  publicActions,
+  toHex,
+} from 'viem'
 import { generatePrivateKey, mnemonicToAccount, privateKeyToAccount } from 'viem/accounts'
 import { compile } from '../../contracts/test/compile.js'
 
-const { keelhaulActions } = await import(process.env.SDK)
+const { keelhaulActions, serializeReceipt } = await import(process.env.SDK)
 const tokenPath = 'internal/testing/bench/load/token/Token'
 const { Token, Meter } = compile(`../../${tokenPath}.sol`, './Meter.sol')
 const mnemonic = 'test test test test test test test test test test test junk'
@@ -130,6 +140,29 @@ describe('an EVM chain', { concurrency: true }, () => {
     const receipts = await Promise.all(hashes.map((hash) => owner.waitForTransactionReceipt({ hash })))
     assert.deepEqual(new Set(receipts.map((receipt) => receipt.status)), new Set(['success']))
     assert.equal(await reader.getBalance(owner.account), balance)
+  })
+
+  test('a receipt comes with the results of its legs', async () => {
+    const client = connect('quay', account(8))
+    const token = await deploy(client, Token)
+    const transfer = (value) => ({ chain: 'quay', to: token.address, data: transferData(friend, value), gas: 100_000n })
+    // On a busy machine a result may take too long, and is then null.
+    const resultsOf = async (calls) => {
+      for (;;) {
+        const receipt = await client.keelhaul.send({ calls, result: true })
+        assert.deepEqual(Object.keys(serializeReceipt(receipt)), ['promise', 'batch', 'proof', 'signature'])
+        if (!receipt.results.includes(null)) return receipt
+      }
+    }
+    const { results, promise } = await resultsOf([transfer(1n), transfer(1001n)])
+    const [{ args }] = parseEventLogs({ abi: Token.abi, logs: results[0].logs })
+    assert.deepEqual([results[0].status, args.to, args.value], ['success', friend, 1n])
+    assert.equal(results[1].status, 'reverted')
+    assert.equal(decodeErrorResult({ abi: Token.abi, data: results[1].revertData }).errorName, 'ERC20InsufficientBalance')
+    for (const [i, leg] of promise.legs.entries())
+      assert.equal((await client.waitForTransactionReceipt({ hash: leg.txHash })).gasUsed, results[i].gasUsed)
+    assert.equal((await client.keelhaul.send({ calls: [transfer(1n)] })).results, undefined)
+    await assert.rejects(client.keelhaul.send({ calls: [transfer(1n)], result: 1 }), { reason: 'malformed' })
   })
 
   test('a transaction that reverts has kept its promise', async () => {

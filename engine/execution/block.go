@@ -13,7 +13,9 @@ import (
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -35,6 +37,8 @@ type block struct {
 	gas     *core.GasPool
 	// hasFailed is set once a leg could not run. The layer may then hold some of its writes.
 	hasFailed bool
+	// firstGuess is the position of the first leg that may have seen the hash of an open block, or -1.
+	firstGuess int
 }
 
 // An outcome is what has become of one leg.
@@ -42,6 +46,10 @@ type outcome struct {
 	leg     engineapi.Leg
 	tx      *types.Transaction
 	receipt *types.Receipt
+	failure error // why the leg has failed in the EVM, or nil
+	// revertData is what it has returned then, unless revertBytes is more than a result can have.
+	revertData  []byte
+	revertBytes int
 }
 
 // reads is a block's reader of the view below it. It notes each value, since the block's outcomes and writes follow from
@@ -52,6 +60,8 @@ type reads struct {
 	slots    map[slot]common.Hash
 	hashes   map[uint64]common.Hash
 	err      error // of the first hash that could not be read
+	// hasGuessed is set once a value may have been the stand-in for an open block's hash.
+	hasGuessed bool
 }
 
 func (r *reads) Account(address common.Address) (*types.StateAccount, error) {
@@ -63,6 +73,7 @@ func (r *reads) Account(address common.Address) (*types.StateAccount, error) {
 func (r *reads) Storage(address common.Address, key common.Hash) (common.Hash, error) {
 	value, err := r.view.Storage(address, key)
 	r.slots[slot{address, key}] = value
+	r.hasGuessed = r.hasGuessed || address == params.HistoryStorageAddress
 	return value, err
 }
 
@@ -75,6 +86,7 @@ func (r *reads) blockHash(number uint64) common.Hash {
 			return common.Hash{}
 		}
 		r.hashes[number] = header.Hash()
+		r.hasGuessed = r.hasGuessed || number > r.headers[0].Number.Uint64()
 	}
 	return r.hashes[number]
 }
@@ -106,7 +118,7 @@ func (r *reads) holdIn(s *state.StateDB) bool {
 
 // newBlock returns a block without legs. below is the result of view.opening.
 func newBlock(c engineapi.Context, below *view) (*block, error) {
-	b := &block{Context: c, gas: core.NewGasPool(evm.HeaderGasLimit)}
+	b := &block{Context: c, gas: core.NewGasPool(evm.HeaderGasLimit), firstGuess: -1}
 	b.outcomes.Store(new([]outcome))
 	b.below = reads{view: below, accounts: map[common.Address]account{}, slots: map[slot]common.Hash{}, hashes: map[uint64]common.Hash{}}
 	s, err := below.newState(&b.below)
@@ -141,6 +153,9 @@ func (b *block) run(leg engineapi.Leg) error {
 		b.hasFailed = true
 		return fmt.Errorf("execute position %d of block %d: %w", position, b.Number, err)
 	}
+	if b.below.hasGuessed && b.firstGuess < 0 {
+		b.firstGuess = position
+	}
 	b.outcomes.Store(new(append(b.done(), o)))
 	return nil
 }
@@ -162,6 +177,9 @@ func (b *block) execute(leg engineapi.Leg, position int) (o outcome, err error) 
 	result, err := core.ApplyMessage(b.machine, message, b.gas)
 	if err != nil {
 		return o, err
+	}
+	if o.failure, o.revertBytes = result.Err, len(result.Revert()); o.revertBytes <= api.MaxResultBytes {
+		o.revertData = result.Revert()
 	}
 	b.state.Finalise(b.machine.GetRules())
 	o.receipt = core.MakeReceipt(b.machine, result, b.state.StateDB, context.BlockNumber, common.Hash{}, b.Time, o.tx, b.gas.CumulativeUsed(), nil)

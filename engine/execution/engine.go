@@ -28,6 +28,8 @@ type Engine struct {
 	changed chan struct{} // is closed, and replaced, when one of them changes
 	// blocks has the executor's latest attempt at each open block, by number.
 	blocks map[uint64]*block
+	// recent has the last blocks that were sealed, oldest first. It is replaced, and never changed.
+	recent []sealedBlock
 	// followed is the version of the last plan that the executor has ended, with pending or with an error.
 	followed   uint64
 	pending    *pendingState
@@ -40,6 +42,7 @@ type pendingState struct {
 	*view
 	// outcomes has those of each open block.
 	outcomes [][]outcome
+	certain  []int // from countCertain
 }
 
 var errNotFed = errors.New("the node has yet to name its open blocks")
@@ -78,10 +81,10 @@ func (e *Engine) run(ctx context.Context) {
 		if errors.Is(err, errOutdated) {
 			continue
 		}
-		pending := &pendingState{view: after}
 		if err != nil {
 			x.sealed, x.open = nil, nil
 		}
+		pending := &pendingState{view: after, certain: countCertain(p, x.open)}
 		for _, b := range x.open {
 			pending.outcomes = append(pending.outcomes, b.done())
 		}

@@ -16,6 +16,7 @@ type plan struct {
 	version uint64 // counts the feeds
 	parent  common.Hash
 	blocks  []plannedBlock
+	certain int // as in the feed
 }
 
 type plannedBlock struct {
@@ -26,7 +27,7 @@ type plannedBlock struct {
 
 // after returns the plan that follows from a feed.
 func (p *plan) after(feed *engineapi.Feed) (*plan, error) {
-	next := &plan{version: p.version + 1, parent: feed.Parent}
+	next := &plan{version: p.version + 1, parent: feed.Parent, certain: feed.Certain}
 	for _, open := range feed.Blocks {
 		b, last := plannedBlock{open.Block, next.version}, p.block(open.Number)
 		if open.Kept > 0 && (last == nil || open.Kept != len(last.Legs)) {

@@ -35,10 +35,11 @@ var (
 // A rig is an engine on a database in memory. Its judge is a chain that executes each sealed block with the library's own code.
 type rig struct {
 	*Engine
-	t     *testing.T
-	disk  *faultyDB
-	judge *core.BlockChain
-	nonce uint64 // Alice's next
+	t       *testing.T
+	disk    *faultyDB
+	judge   *core.BlockChain
+	nonce   uint64 // Alice's next
+	certain int    // for each feed
 }
 
 // A faultyDB can fail one read of the state, and shows each write.
@@ -130,7 +131,7 @@ func paying(b engineapi.Block, to common.Address) engineapi.Block {
 
 // tryFeed feeds the blocks after the engine's head, as a node does that has fed the legs of its plan before.
 func (r *rig) tryFeed(blocks ...engineapi.Block) error {
-	feed := &engineapi.Feed{Parent: r.chain.CurrentBlock().Hash()}
+	feed := &engineapi.Feed{Parent: r.chain.CurrentBlock().Hash(), Certain: r.certain}
 	for _, b := range blocks {
 		open := engineapi.OpenBlock{Block: b}
 		last := r.plan.Load().block(b.Number)

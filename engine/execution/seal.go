@@ -63,6 +63,7 @@ func (e *Engine) Seal(order *engineapi.Order, sealed *engineapi.Sealed) error {
 		return err
 	}
 	b.sealedAs.Store(whole)
+	e.keep(sealedBlock{whole.Header(), outcomes})
 	sealed.Header = []byte(evm.Encode(whole.Header()))
 	if i := slices.IndexFunc(outcomes, func(o outcome) bool { return len(o.leg.Raw) == 0 }); i >= 0 {
 		sealed.FillerNonce = outcomes[i].tx.Nonce()

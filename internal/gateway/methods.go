@@ -49,7 +49,7 @@ func (g *gateway) server() *jsonrpc.Server {
 		Methods: methods,
 		Polls:   map[string]time.Duration{"keelhaul_getVerdict": verdictPollWait},
 		Ordered: map[string]jsonrpc.Ordered{
-			"keelhaul_promise":    g.countRefusals(g.promiseMethod),
+			"keelhaul_promise":    g.countRefusals(g.withResults(g.promiseMethod)),
 			"eth_sendBundle":      g.countRefusals(g.sendBundle),
 			"keelhaul_getReceipt": g.receiptMethod,
 			"keelhaul_quote":      g.quoteMethod,

@@ -24,7 +24,7 @@ func readPromiseRequest(rules *genesis.Genesis, params []*fastjson.Value, r *pro
 	}
 	r.Kind = protocol.KindPromise
 	err = readMembers(params[0], func(name []byte, v *fastjson.Value) error {
-		if string(name) == "txs" {
+		if string(name) == "txs" || string(name) == resultOption {
 			return nil
 		}
 		return readOption(name, v, r)

@@ -17,6 +17,7 @@ import { reportSplit, type Split } from './split.js'
 import type { Receipt } from './receipt.js'
 import { SettlementRecord } from './record.js'
 import { type Replacement, Replacer, watchOf } from './replace.js'
+import type { NewReceipt } from './results.js'
 import { type SequencedFilter, sequenced } from './sequenced.js'
 import { EndpointPool } from './endpoint-pool.js'
 import { type Request, refuseUnknown } from './options.js'
@@ -80,7 +81,7 @@ export type KeelhaulActions = {
    * admitted: the request is wrong, or another transaction has used one of its nonces in a final block. `expired`
    * settles it too, if every call had the same options. All those calls have the limits of the first.
    */
-  promise(request: Request): Promise<Receipt>
+  promise(request: Request): Promise<NewReceipt>
   /**
    * Assigns nonces to 1 to 16 calls, signs them, and asks for one promise that covers them. An account's requests keep
    * the order in which they were made, so there is no need to await one request before making the next.
@@ -92,7 +93,7 @@ export type KeelhaulActions = {
    *
    * The arguments are copied. While no `send` of an account is open, the account may also use `sendTransaction`.
    */
-  send(parameters: SendOptions & { calls: readonly Call[]; account?: LocalAccount }): Promise<Receipt>
+  send(parameters: SendOptions & { calls: readonly Call[]; account?: LocalAccount }): Promise<NewReceipt>
   /**
    * Signs calls with the nonces that the account has used in `txs`, asks for one promise for them, and waits until final
    * blocks have used those nonces. At most one transaction lands for each nonce, whatever fails. There is one call for each

@@ -17,6 +17,7 @@ import {
 import { chainById, isSameNetwork, type Network, parseNetwork, parseSlot, type Slot, withChainsOf } from './network.js'
 import { haveSameLimits, type Options, type Request, unmetOption } from './options.js'
 import { hashBatch, parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
+import { type NewReceipt, parseResults } from './results.js'
 import { Turns } from './pacing.js'
 import type { SettlementRecord } from './record.js'
 import { signerOf } from './signer.js'
@@ -104,7 +105,8 @@ export class Gateways {
         const copies = await this.planCopies(request, earlier, areNew)
         const sent = { ...copies.sent, txs: request.txs }
         const accept = async (result: Wire<Receipt>, answeredMs: number) => {
-          const receipt = parseReceipt(result)
+          const receipt: NewReceipt = parseReceipt(result)
+          if (sent.result) receipt.results = parseResults(receipt, result)
           await check(async (network) => {
             belowFloor.set(receipt, await checkNewReceipt(network, receipt, { ...sent, sender: request.sender }, answeredMs))
           })
@@ -303,6 +305,6 @@ function checkOptions(network: Network, receipt: Receipt, options: Options, belo
 /** Returns the copies of a call that asks for an earlier call's limits, as those were given or as they were sent. */
 function asRepeatOf(earlier: SentCopies | undefined, asked: Options): SentCopies | undefined {
   if (!earlier || !(haveSameLimits(asked, earlier.asked) || haveSameLimits(asked, earlier.sent))) return undefined
-  const { minPenalty, penalty, beneficiary, waitFor } = asked
-  return { ...earlier, sent: { ...earlier.sent, minPenalty, penalty, beneficiary, waitFor } }
+  const { minPenalty, penalty, beneficiary, waitFor, result } = asked
+  return { ...earlier, sent: { ...earlier.sent, minPenalty, penalty, beneficiary, waitFor, result } }
 }

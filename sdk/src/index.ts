@@ -25,5 +25,6 @@ export {
   type Wire,
 } from './receipt.js'
 export { NotReplacedError, type Replacement, type Winner } from './replace.js'
+export type { LegResult, NewReceipt } from './results.js'
 export type { SequencedFilter } from './sequenced.js'
 export { checkReceipt, type Validity, verifyReceipt, verifyReceiptAsOf } from './verify.js'

@@ -50,6 +50,8 @@ export type Options = {
    * @default 'committed'
    */
   waitFor?: 'committed' | 'delivered'
+  /** Asks for the receipt's `results`, for which it waits up to 250 ms. This is no term of the promise. */
+  result?: boolean
 }
 
 /** A request for one promise that covers 1 to 16 signed transactions, on any of the chains. */
@@ -126,6 +128,10 @@ export function cloneOptions(options: Options): Options {
       return parseData(value, 20)
     },
     salt: (value) => parseData(value),
+    result: (value) => {
+      if (typeof value !== 'boolean') throw new TypeError('it must be true or false')
+      return value || undefined // A gateway of release 5 refuses the option, even with its default.
+    },
     waitFor: (value) => {
       if (value !== 'committed' && value !== 'delivered') throw new RangeError("it must be 'committed' or 'delivered'")
       return value

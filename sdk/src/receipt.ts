@@ -126,8 +126,8 @@ export function parseReceipt({ promise, batch, proof, signature }: Wire<Receipt>
 }
 
 /** Returns a receipt as a gateway sends it, and as the `keelhaul` command reads it. */
-export function serializeReceipt(receipt: Receipt): Wire<Receipt> {
-  return JSON.parse(toJson(receipt))
+export function serializeReceipt({ promise, batch, proof, signature }: Receipt): Wire<Receipt> {
+  return JSON.parse(toJson({ promise, batch, proof, signature }))
 }
 
 /** Encodes a value as JSON, with hex quantities for its numbers. */

@@ -37,6 +37,8 @@ type Outlook struct {
 	Cursor protocol.Cursor
 	// Blocks has the legs so far, and a forecast of those fields of each header that a leg can see.
 	Blocks []Order
+	// Certain is how many of the first blocks have the right forecast for all that their legs can see, but for a parent's hash.
+	Certain int
 }
 
 // An Execution is what an EVM adds to a block.

@@ -7,11 +7,13 @@ import (
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/chain/engine"
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A feeder gives the engine each leg as the chain accepts it. One feed is under way at a time, and the next has all that has
@@ -49,9 +51,10 @@ func (f *feeder) nudge() {
 }
 
 func isSameOutlook(a, b *engine.Outlook) bool {
-	return a.Parent == b.Parent && a.Cursor == b.Cursor && slices.EqualFunc(a.Blocks, b.Blocks, func(a, b engine.Order) bool {
-		return a.Header == b.Header && len(a.Legs) == len(b.Legs) && beginsWith(b.Legs, a.Legs)
-	})
+	return a.Parent == b.Parent && a.Cursor == b.Cursor && a.Certain == b.Certain &&
+		slices.EqualFunc(a.Blocks, b.Blocks, func(a, b engine.Order) bool {
+			return a.Header == b.Header && len(a.Legs) == len(b.Legs) && beginsWith(b.Legs, a.Legs)
+		})
 }
 
 // beginsWith reports whether legs begins with those of an earlier look at a block. Both mostly share their memory.
@@ -101,7 +104,7 @@ func (e *Engine) feed(ctx context.Context) {
 
 // feedOf returns the feed that takes the engine from one outlook, which may be nil, to another.
 func (e *Engine) feedOf(outlook, held *engine.Outlook) *engineapi.Feed {
-	feed := &engineapi.Feed{Parent: outlook.Parent}
+	feed := &engineapi.Feed{Parent: outlook.Parent, Certain: outlook.Certain}
 	for _, order := range outlook.Blocks {
 		kept := 0
 		if held != nil {
@@ -155,4 +158,13 @@ func (e *Engine) AwaitPending(ctx context.Context, cursor protocol.Cursor) error
 		e.feeder.nudge() // The engine may have restarted, or caught up, since the last feed.
 	}
 	return err
+}
+
+// Results returns what the engine knows of some legs, once it knows the result of any, or after engineapi.ResultsWait.
+func (e *Engine) Results(ctx context.Context, legs []promise.Leg) ([]api.EarlyResult, error) {
+	results := new([]api.EarlyResult)
+	if err := e.feeder.link.call(ctx, e.Client, engineapi.MethodResults, legs, results); err != nil {
+		return nil, err
+	}
+	return *results, nil
 }

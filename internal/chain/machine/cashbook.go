@@ -21,12 +21,7 @@ func (c *Chain) UseCashbook(count func() uint64) { c.booking.count = count }
 // noteBooked holds back the payouts that the cashbook lacks, and reports whether the next block should wait for them.
 func (c *Chain) noteBooked() (mustWait bool) {
 	s, b := c.state, &c.booking
-	if b.count == nil {
-		return false
-	}
-	s.bookedPayouts = new(b.count())
-	due := s.payoutsDueIn(s.Head().Header.Number + 1)
-	if len(s.booked(due)) == len(due) {
+	if c.readCashbook() {
 		b.awaitedSince = time.Time{}
 		return false
 	}
@@ -35,4 +30,15 @@ func (c *Chain) noteBooked() (mustWait bool) {
 	}
 	grace := time.Duration(int64(s.genesis.GraceBlocks)*s.genesis.SettlementBlockMs) * time.Millisecond
 	return c.HasTwin() && c.tickedAt.Sub(b.awaitedSince).Abs() < min(mostPageWait, grace/4)
+}
+
+// readCashbook tells the state how many payouts are booked by now, and reports whether those are all of the next block.
+func (c *Chain) readCashbook() (hasAll bool) {
+	s := c.state
+	if c.booking.count == nil {
+		return true
+	}
+	s.bookedPayouts = new(c.booking.count())
+	due := s.payoutsDueIn(s.Head().Header.Number + 1)
+	return len(s.booked(due)) == len(due)
 }

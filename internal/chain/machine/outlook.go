@@ -4,6 +4,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain/engine"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // noPayments are those of a block that pays nothing, on a chain whose payments have begun.
@@ -16,17 +17,36 @@ func (c *Chain) Outlook() *engine.Outlook {
 	if s == nil {
 		return nil
 	}
-	head := s.Head()
-	o := &engine.Outlook{Parent: head.Hash, Cursor: s.Cursor()}
+	head, isBooked := s.Head(), c.readCashbook()
+	o := &engine.Outlook{Parent: head.Hash, Cursor: s.Cursor(), Certain: c.countCertainBlocks(isBooked)}
 	for number := head.Header.Number + 1; number <= o.Cursor.Block; number++ {
 		b := s.unsealedBlock(number)
 		h := protocol.Header{Number: number, DelayMs: s.Rules().DelayMs(number)}
-		if _, h.FeeRecipient = s.parameters().ParametersAt(number); number == head.Header.Number+1 {
+		_, h.FeeRecipient = s.parameters().ParametersAt(number)
+		switch {
+		case b.Header.ParentHash == head.Hash: // The engine has been asked to seal it.
+			h = b.Header
+		case number == head.Header.Number+1:
 			h.Payments = s.nextPayments(b)
-		} else if s.paysIn(number) {
+		case s.paysIn(number):
 			h.Payments = noPayments
 		}
 		o.Blocks = append(o.Blocks, engine.Order{Header: h, Legs: b.legs})
 	}
 	return o
+}
+
+// countCertainBlocks returns Outlook.Certain. Until the payments have begun, the record may change a block's coinbase.
+func (c *Chain) countCertainBlocks(isBooked bool) int {
+	s := c.state
+	next := s.Head().Header.Number + 1
+	hasCoinbase := func(number promise.BlockNumber) bool { return s.paysIn(number) || c.isAnnounced(number) }
+	hasPayments := c.isAnnounced(next) && c.knowsNextPayments() && isBooked
+	switch {
+	case !hasCoinbase(next):
+		return 0
+	case !hasPayments || !hasCoinbase(next+1):
+		return 1
+	}
+	return 2
 }

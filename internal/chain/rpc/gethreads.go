@@ -50,6 +50,7 @@ func (a *api) methodsWithGeth(engine *geth.Engine) jsonrpc.Methods {
 		"eth_getTransactionReceipt":   r.ofTransaction("eth_getTransactionReceipt"),
 		"eth_getRawTransactionByHash": r.rawTransaction,
 		"keelhaul_atPending":          atPending(methods),
+		"keelhaul_getResults":         r.results,
 	})
 	for name, blockAt := range map[string]int{
 		"eth_getBalance": 1, "eth_getTransactionCount": 1, "eth_getCode": 1, "eth_getStorageAt": 2,

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/chain/machine"
+	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -122,4 +123,27 @@ func (r *gethReads) logsThroughPending(ctx context.Context, f *logFilter) (any, 
 	var later []json.RawMessage
 	err = json.Unmarshal(encoded, &later)
 	return append(found, later...), err
+}
+
+// results answers keelhaul_getResults(legs), with an apitypes.EarlyResult for each.
+func (r *gethReads) results(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var legs []promise.Leg
+	if err := p.Bind(&legs); err != nil {
+		return nil, err
+	}
+	if len(legs) > apitypes.MaxResultsPerCall {
+		return nil, refusal.TooLarge.Because("name at most %d legs", apitypes.MaxResultsPerCall)
+	}
+	if _, err := r.heads(); err != nil {
+		return nil, err
+	}
+	// A paused engine must not keep the caller from the standby.
+	waiting, cancel := context.WithTimeout(ctx, 5*engineapi.ResultsWait)
+	defer cancel()
+	var results []apitypes.EarlyResult
+	var err error
+	if fairqueue.Wait(ctx, func() { results, err = r.engine.Results(waiting, legs) }); err != nil {
+		return nil, r.errGethAway()
+	}
+	return results, nil
 }

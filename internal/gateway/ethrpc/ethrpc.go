@@ -116,6 +116,7 @@ type endpoint struct {
 	startRestoring func()
 	// sending enforces maxSending.
 	sending *semaphore.Weighted
+	results resultReader
 }
 
 func (all *Endpoints) newEndpoint(chain int) *endpoint {
@@ -137,6 +138,7 @@ func (all *Endpoints) newEndpoint(chain int) *endpoint {
 
 		wholeBlockReads: fairqueue.NewQueue(maxWholeBlockReads),
 	}
+	e.results.ask = e.askForResults
 	e.startRestoring = sync.OnceFunc(func() { go e.restoreFilters(all.running) })
 	return e
 }

@@ -28,8 +28,16 @@ const (
 	MethodFeed = "Engine.Feed"
 	// MethodAwait returns once all legs have run that were fed before the call.
 	MethodAwait = "Engine.Await"
+	// MethodResults takes some promise.Leg, and returns an api.EarlyResult for each, once it knows one or after ResultsWait.
+	MethodResults = "Engine.Results"
 	// MethodSeal takes an Order, stores its block as the engine's head, and returns a Sealed.
 	MethodSeal = "Engine.Seal"
+)
+
+const (
+	ResultsWait = 20 * time.Millisecond
+	// MaxResultsBytes is the size at which an answer of MethodResults leaves the further results unknown.
+	MaxResultsBytes = 1 << 20
 )
 
 // None stands for no argument, or no result.
@@ -72,6 +80,8 @@ type Block struct {
 type Feed struct {
 	Parent common.Hash
 	Blocks []OpenBlock
+	// Certain is how many of the first blocks have their final Context, and follow blocks with their final Payments.
+	Certain int
 }
 
 // An OpenBlock is a block that is not sealed. Its Context and Payments are forecasts.

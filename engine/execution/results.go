@@ -1,0 +1,126 @@
+package execution
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/accounts/abi"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+
+	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A leg's result is given only once no forecast can change it. It can then differ from the final one only if an earlier leg is
+// lost, or the block before it is made anew.
+
+// keptBlocks is for how many sealed blocks the results are kept. A client finds those of older ones in their receipts.
+const keptBlocks = 3
+
+// A sealedBlock has the outcomes of a block that this process has sealed.
+type sealedBlock struct {
+	header   *types.Header
+	outcomes []outcome
+}
+
+// keep notes the outcomes of the engine's new head.
+func (e *Engine) keep(b sealedBlock) {
+	e.update(func() {
+		isStale := func(old sealedBlock) bool { return old.header.Number.Cmp(b.header.Number) >= 0 }
+		e.recent = append(slices.DeleteFunc(slices.Clone(e.recent), isStale), b)
+		e.recent = e.recent[max(0, len(e.recent)-keptBlocks):]
+	})
+}
+
+// Results implements engineapi.MethodResults.
+func (e *Engine) Results(legs []promise.Leg, results *[]api.EarlyResult) error {
+	ctx, cancel := context.WithTimeout(context.Background(), engineapi.ResultsWait)
+	defer cancel()
+	var pending *pendingState
+	var recent []sealedBlock
+	var err error
+	_ = e.await(ctx, func() bool { // If the time runs out, no result is known.
+		pending, recent, err = e.pending, e.recent, e.err
+		return err != nil || slices.ContainsFunc(legs, func(leg promise.Leg) bool {
+			_, isKnown := pending.outcomeOf(&leg, recent)
+			return isKnown
+		})
+	})
+	if err != nil {
+		return err
+	}
+	*results = make([]api.EarlyResult, len(legs))
+	for i, bytes := 0, 0; i < len(legs) && bytes < engineapi.MaxResultsBytes; i++ {
+		o, isKnown := pending.outcomeOf(&legs[i], recent)
+		if (*results)[i].IsKnown = isKnown; o != nil && o.tx.Hash() == legs[i].TxHash {
+			(*results)[i].Result = o.encode()
+			bytes += len((*results)[i].Result)
+		}
+	}
+	return nil
+}
+
+// outcomeOf returns the outcome at a leg's position, if that is certain. It is known to be nil if there will never be one.
+func (p *pendingState) outcomeOf(leg *promise.Leg, recent []sealedBlock) (_ *outcome, isKnown bool) {
+	number, sealed := uint64(leg.BlockNumber), p.headers[0].Number.Uint64()
+	if number > sealed {
+		if i := number - sealed - 1; i < uint64(len(p.certain)) && int(leg.Position) < p.certain[i] {
+			return &p.outcomes[i][leg.Position], true
+		}
+		return nil, false
+	}
+	for _, b := range recent {
+		if b.header.Number.Uint64() != number || int(leg.Position) >= len(b.outcomes) {
+			continue
+		}
+		if header, err := p.headerAt(number); err == nil && header.Root == b.header.Root && header.TxHash == b.header.TxHash {
+			return &b.outcomes[leg.Position], true
+		}
+	}
+	return nil, true
+}
+
+// countCertain returns for how many of the first legs of each open block no forecast can change the outcome. The plan vouches for
+// all that is before its first blocks, except for the hash of a parent that is not sealed.
+func countCertain(p *plan, open []*openBlock) (counts []int) {
+	for i, b := range open[:min(p.certain, len(open))] {
+		if i > 0 && b.firstGuess >= 0 {
+			return append(counts, b.firstGuess)
+		}
+		counts = append(counts, len(b.done()))
+	}
+	return counts
+}
+
+// encode returns the JSON of an api.LegResult, or nil if that would be too large.
+func (o *outcome) encode() json.RawMessage {
+	r := api.LegResult{Stage: "pending", Status: hexutil.Uint64(o.receipt.Status), GasUsed: hexutil.Uint64(o.receipt.GasUsed), Logs: []api.PendingLog{}}
+	const logBytes = 600 // in JSON, without its data
+	bytes := 2 * o.revertBytes
+	for _, log := range o.receipt.Logs {
+		if bytes += logBytes + 2*len(log.Data); bytes <= api.MaxResultBytes {
+			r.Logs = append(r.Logs, api.PendingLogOf(log))
+		}
+	}
+	if bytes > api.MaxResultBytes {
+		return nil
+	}
+	switch {
+	case errors.Is(o.failure, vm.ErrExecutionReverted):
+		r.Error, r.RevertData = o.failure.Error(), o.revertData
+		if reason, err := abi.UnpackRevert(o.revertData); err == nil {
+			r.Error += ": " + reason
+		}
+	case o.failure != nil:
+		r.Error = o.failure.Error()
+	case o.tx.To() == nil:
+		r.ContractAddress = &o.receipt.ContractAddress
+	}
+	encoded, _ := json.Marshal(r) // No field can fail to encode.
+	return encoded
+}
