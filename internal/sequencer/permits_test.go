@@ -40,10 +40,8 @@ func TestAnEarlyPermitDoesNotOutlastAStall(t *testing.T) {
 	for name, play := range map[string]func(c *cluster, leader, quick, other *replica){
 		"one follower's disk goes on": func(c *cluster, leader, _, other *replica) {
 			leader.slow, other.slow = true, true
-			for range 10 {
-				c.propose()
-				c.step()
-			}
+			c.propose()
+			c.run(10 * clusterStep)
 		},
 		"the entry waits in a paused follower's socket": func(c *cluster, leader, quick, other *replica) {
 			var waiting []envelope
@@ -83,7 +81,7 @@ func TestAnEarlyPermitDoesNotOutlastAStall(t *testing.T) {
 			c.runUntil(c.seal(open).Add(100 * time.Millisecond))
 			c.stalled, followers[1].slow = false, false
 			c.run(time.Second)
-			if placed := c.leader().book.CommitCursor(0); placed.Block != open+1 || placed.Next == 0 {
+			if placed := c.leader().book.CommitCursor(0); placed.Block != open+1 || uint64(placed.Next) != c.frames {
 				t.Errorf("the book ends at %+v, and block %d was due in the stall", placed, open)
 			}
 		})
