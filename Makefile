@@ -93,7 +93,7 @@ lane-cores:
 	$(GO_TEST) ./$(SIMULATION) ./$(MODEL)/...
 
 lane-shared-work:
-	$(GO_TEST) -race ./$(SIMULATION) -run TestSharedWork -seeds 8
+	$(GO_TEST) -race ./$(SIMULATION) -run '^Test(Seeds|Stalls)$$' -seeds 4
 
 lane-lint: lint vulncheck ;
 

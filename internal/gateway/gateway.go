@@ -31,7 +31,6 @@ type gateway struct {
 	// submittedUnits counts all that the Forwarder has been given. It too belongs to the event loop.
 	submittedUnits int64
 
-	uplink   *uplink
 	node     *node.Node
 	metrics  *metrics
 	backlog  backlog
@@ -94,10 +93,8 @@ type replyTarget struct {
 }
 
 func newGateway(n *node.Node) *gateway {
-	link := &uplink{net: n.Transport}
 	g := &gateway{
-		Forwarder:    forwarder.New[replyTarget](link, rand.Uint64()),
-		uplink:       link,
+		Forwarder:    forwarder.New[replyTarget](n.Transport, rand.Uint64()),
 		node:         n,
 		metrics:      newMetrics(n),
 		chainsCheck:  &chainsCheck{network: n.Net},

@@ -32,6 +32,6 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 			"registryVersion": n.Net.Current().RegistryVersion,
 		}
 	}
-	n.Prepare = g.uplink.receive
+	n.Prepare = new(uplink).receive
 	return n.Run(ctx, g)
 }

@@ -86,9 +86,8 @@ type replica struct {
 	slow     bool  // the replica's disk finishes no write
 	failure  error // the reason for which the replica has stopped itself
 
-	lastProposal []byte // the last entry that the replica has proposed
-	proposedAt   time.Time
-	readers      testReaders
+	proposedAt time.Time
+	readers    testReaders
 
 	hardState storage.HardState // as last written
 	anchor    storage.Anchor    // as last written
@@ -128,9 +127,7 @@ func (*replica) Gateways() []string { return []string{"gateway"} }
 
 func (r *replica) Check(frames [][]byte) *intake.Check { return r.cluster.check(frames) }
 
-func (r *replica) Proposing(_ raftlog.EntryID, data []byte, _ []*intake.Check) {
-	r.lastProposal, r.proposedAt = append(r.lastProposal[:0], data...), r.cluster.now
-}
+func (r *replica) Proposing() { r.proposedAt = r.cluster.now }
 
 // window returns the block window that a sequencer would choose now, without a commit margin.
 func (s *Sequencer) window(chain int) admission.BlockWindow {

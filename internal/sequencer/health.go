@@ -80,9 +80,6 @@ func (h *nodeHost) registerMetrics() {
 	h.Gauge("keelhaul_sequencer_signer_unknown",
 		"1 if this replica's key is not an active signer at settlement, so that it cannot lead.", nil,
 		node.OneIf(func() bool { return h.sequencer.key.IsInactive() }))
-	h.Gauge("keelhaul_sequencer_sharing",
-		"Above 0 while the load makes gateways and followers take work from the leader.", nil,
-		func() float64 { return float64(h.sequencer.load.Level()) })
 	h.Gauge("keelhaul_sequencer_epoch", "The newest epoch that this replica knows.", nil,
 		func() float64 { return float64(h.sequencer.Replica.Term()) })
 	h.Gauge("keelhaul_sequencer_sequence", "The last promise in this replica's book.", nil,

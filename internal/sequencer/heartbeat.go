@@ -7,7 +7,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
-	"github.com/keelhaul/keelhaul/internal/sequencer/load"
 	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -29,7 +28,6 @@ func (s *Sequencer) heartbeat() {
 	s.announcer.Announce(leading)
 	if leading {
 		s.leadership.permits.Ask(s.now)
-		s.announceLoad()
 	}
 	report := s.windows.WithPeaks(s.now, s.offer.Measure(s.now))
 	s.chains.SendReport(s.now, report, slow)
@@ -45,13 +43,6 @@ func (s *Sequencer) heartbeat() {
 	if slow {
 		s.heartbeats.lastSlow = s.now
 		s.sessions.Forget(s.now, s.host.Gateways())
-	}
-}
-
-// announceLoad tells the followers of a heavy load.
-func (s *Sequencer) announceLoad() {
-	for i := 0; i < len(s.peers) && s.load.Level() > load.SharesNothing; i++ {
-		s.host.Send(s.peers[i], &protocol.Deliveries{Term: s.leadership.term, Level: uint8(s.load.Level())})
 	}
 }
 
@@ -74,7 +65,6 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		HandsOver:       s.Replica.HandsOver(),
 		Interval:        s.offer.Interval(s.now),
 		Log:             s.log.Era,
-		WantsCopies:     s.load.Level() >= load.SharesWork && s.Replica.Current(),
 		Held:            s.eras.Known().Held.Basis,
 		NextSequence:    s.publisher.NextSequence(),
 		Applied:         protocol.Basis(s.Replica.Position().Applied),

@@ -1,7 +1,7 @@
 package sequencer
 
 import (
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -11,7 +11,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/sequencer/answer"
 	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
-	"github.com/keelhaul/keelhaul/internal/sequencer/framecopies"
 	"github.com/keelhaul/keelhaul/internal/sequencer/history"
 	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
 	"github.com/keelhaul/keelhaul/internal/sequencer/load"
@@ -25,8 +24,8 @@ type Host interface {
 	SendLegs(chain string, legs *protocol.Legs)
 	// Check starts to check the senders in frames from the log, and asks for a Flush if intake.Check.End says so.
 	Check(frames [][]byte) *intake.Check
-	// Proposing is given each entry just before it is proposed, with the checks of its frames. It must not keep data.
-	Proposing(at raftlog.EntryID, data []byte, checks []*intake.Check)
+	// Proposing is called just before each entry is proposed.
+	Proposing()
 	// Reply sends the Signer's answer to the draft's gateway. Each gateway's answers must leave in order.
 	Reply(*answer.Draft)
 	// Gateways returns the names of the gateways that are connected now.
@@ -51,10 +50,6 @@ type nodeHost struct {
 	oldAnchor   *anchor.File // that of release 5
 	voucherKeys *witnesses.VoucherKeys
 	signer      answer.Signer
-	copies      framecopies.Store
-	appends     *framecopies.Sender
-	// sharing is the sequencer's last sharingLevel, for other goroutines.
-	sharing atomic.Int32
 }
 
 func (h *nodeHost) Send(to string, message any) { h.Transport.Post(to, message) }
@@ -62,7 +57,6 @@ func (h *nodeHost) Send(to string, message any) { h.Transport.Post(to, message) 
 func (h *nodeHost) Gateways() []string { return h.Transport.Gateways() }
 
 func (h *nodeHost) Decided(raftlog.EntryID) {
-	h.sharing.Store(int32(h.sequencer.load.Level()))
 	h.checker.HasRelease6.Store(h.sequencer.hasRelease6())
 }
 
@@ -75,9 +69,21 @@ func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) {
 	}
 }
 
-func (h *nodeHost) sharingLevel() load.Level { return load.Level(h.sharing.Load()) }
-
 func (h *nodeHost) Check(frames [][]byte) *intake.Check { return h.checker.Check(frames) }
+
+// Proposing starts the check of the entry's frames.
+func (h *nodeHost) Proposing() { h.checker.CheckQueued() }
+
+// prepare runs on the goroutine that reads from a peer, and returns the messages for the event loop.
+func (h *nodeHost) prepare(from string, messages []any) []any {
+	return h.checker.Receive(from, slices.DeleteFunc(messages, func(message any) (isHandled bool) {
+		m, isHandled := message.(*protocol.Signatures)
+		if isHandled {
+			h.signer.Kept.AddShared(m.Kept)
+		}
+		return isHandled
+	}))
+}
 
 // Receive, Tick and Flush make the host the node's actor, on behalf of the sequencer of the latest log.
 func (h *nodeHost) Receive(now time.Time, from string, m any) { h.sequencer.Receive(now, from, m) }

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"bytes"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ func TestANewSessionDropsOnlyThatGatewaysQueuedFrames(t *testing.T) {
 	want = append(want, r.submit("a", 1, 2, 0, 1), r.submit("a", 1, 2, 1, intake.JoinedFrameBytes))
 	r.submit("a", 1, 1, 0, 1) // A late copy starts no session.
 	r.run(time.Second)
-	if !slices.Equal(r.host.answered, want) || r.service.queue.Bytes() != 0 {
+	if !reflect.DeepEqual(r.host.answered, want) || r.service.queue.Bytes() != 0 {
 		t.Errorf("%d frames were answered and %d bytes are queued; want the %d that are not abandoned, in order",
 			len(r.host.answered), r.service.queue.Bytes(), len(want))
 	}
@@ -59,7 +60,7 @@ func TestAFullQueueStillMakesRoomForANewSessionAndLeavesNoHole(t *testing.T) {
 	r.run(time.Second)
 	want = append(want, r.submit("b", 1, 2, 0, 1))
 	r.run(time.Second)
-	if !slices.Equal(r.host.answered, want) {
+	if !reflect.DeepEqual(r.host.answered, want) {
 		t.Errorf("%d frames were answered; want the first of each second session", len(r.host.answered))
 	}
 }

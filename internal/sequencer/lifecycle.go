@@ -59,7 +59,6 @@ type lifecycle struct {
 // A leadership is the parts that propose and decide entries in one term in which this replica is the Raft leader.
 type leadership struct {
 	term     uint64
-	sharer   *order.Sharer
 	proposer *order.Proposer
 	permits  *order.Permits
 	decider  *order.Decider
@@ -127,12 +126,11 @@ func (s *Sequencer) updateLeadership() {
 func (s *Sequencer) startLeading() {
 	replica, tuning, host := s.Replica, &s.network.Tuning, s.host
 	leader := &leadership{term: replica.Term()}
-	leader.sharer = order.NewSharer(replica, s.load, host)
 	leader.proposer = order.NewProposer(
-		s.now, replica, s.book, s.network, s.settlement, s.chains, s.windows, &s.pause, leader.sharer, host.Proposing)
+		s.now, replica, s.book, s.network, s.settlement, s.chains, s.windows, &s.pause, host.Proposing)
 	leader.permits = order.NewPermits(replica, s.permitGiver, host, s.otherSequencers)
 	leader.decider = order.NewDecider(s.keeper, tuning, s.chains, s.settlement, s.windows, s.announcer,
-		leader.sharer, leader.proposer, leader.permits, host.Wake, s.counters.countPlacedAnew)
+		leader.proposer, leader.permits, host.Wake, s.counters.countPlacedAnew)
 	s.leadership = leader
 	leader.proposer.AllowForLinks()
 	leader.permits.Ask(s.now)

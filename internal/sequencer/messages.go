@@ -6,7 +6,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
-	"github.com/keelhaul/keelhaul/internal/sequencer/load"
 )
 
 // Receive handles a message from another node.
@@ -55,8 +54,6 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 			s.publisher.HandleReleased(now, m)
 			s.keeper.HandleReleased(m)
 		}
-	case *protocol.Confirmed, *protocol.Deliveries, *protocol.WantCheck, *protocol.Checked:
-		s.receiveSharedWork(from, message)
 	case *protocol.Resigned:
 		s.announcer.HandleResignation(m)
 	case *protocol.WantPermit:
@@ -119,23 +116,5 @@ func (s *Sequencer) receiveFromChain(from string, message any) {
 		if s.service != nil {
 			s.service.importer.HandleAccounts(peer.Chain(), m)
 		}
-	}
-}
-
-// receiveSharedWork handles a message of protocol's sharing.go.
-func (s *Sequencer) receiveSharedWork(from string, message any) {
-	if m, isResult := message.(*protocol.Checked); isResult && s.leadership != nil {
-		s.leadership.sharer.HandleChecked(m)
-	}
-	if from != s.Replica.Leader() {
-		return
-	}
-	switch m := message.(type) {
-	case *protocol.Confirmed:
-		s.assistant.HandleConfirmed(m)
-	case *protocol.Deliveries:
-		s.load.Follow(s.now, load.Level(m.Level))
-	case *protocol.WantCheck:
-		s.assistant.HandleWantCheck(s.now, from, m)
 	}
 }

@@ -51,7 +51,6 @@ func (h *nodeHost) openLog(log epochs.Log) (*Sequencer, *storage.Files, error) {
 		TolerableDelay:  offer.TolerableDelay,
 		CheckpointEvery: checkpointEvery,
 		CheckpointBytes: checkpointBytes,
-		SendEnvelope:    h.appends.Send,
 		MemoryBytes:     int(logBytes / logMemoryDivisor),
 	}
 	replica, err := raftlog.Start(h.Node, raftConfig, files, stored, s)

@@ -55,8 +55,6 @@ func (s *Sequencer) propose() {
 // replicate lets Raft write and send entries. Raft passes each newly committed entry to Apply, which holds the entry.
 func (s *Sequencer) replicate() {
 	s.updateLeadership() // Apply must know whether an entry is this leader's own.
-	s.assistant.AdvanceChecks(s.now)
-	s.assistant.LearnCommits()
 	s.Replica.Flush(s.now)
 	s.permitGiver.Observe(s.now)
 	s.updateLeadership()
@@ -86,7 +84,6 @@ func (s *Sequencer) awaits(at raftlog.EntryID) bool {
 // decide gives the book the held entries that may be decided now.
 func (s *Sequencer) decide() {
 	s.keeper.FollowLeaderDecisions()
-	s.assistant.DecideConfirmed()
 	if s.leadership != nil {
 		s.leadership.decider.Decide(s.now)
 	}

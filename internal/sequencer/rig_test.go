@@ -47,13 +47,17 @@ func (h *recordingHost) Send(to string, message any) {
 	}
 }
 
-func (h *recordingHost) Reply(r *answer.Draft) { h.answered = append(h.answered, r.Submit) }
+func (h *recordingHost) Reply(r *answer.Draft) {
+	joined := *r.Submit
+	joined.Requests = bytes.Join(r.Pieces, nil)
+	h.answered = append(h.answered, &joined)
+}
 
 func (*recordingHost) Gateways() []string { return []string{"a", "b"} }
 
 func (*recordingHost) BeginLog(epochs.Log) {}
 
-func (*recordingHost) Proposing(raftlog.EntryID, []byte, []*intake.Check) {}
+func (*recordingHost) Proposing() {}
 
 func (*recordingHost) SendLegs(string, *protocol.Legs) {}
 

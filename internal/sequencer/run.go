@@ -15,7 +15,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/waiver"
 	"github.com/keelhaul/keelhaul/internal/sequencer/answer"
 	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
-	"github.com/keelhaul/keelhaul/internal/sequencer/framecopies"
 	"github.com/keelhaul/keelhaul/internal/sequencer/history"
 	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
 	"github.com/keelhaul/keelhaul/internal/sequencer/offer"
@@ -28,8 +27,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
-	h := &nodeHost{Node: n, signer: answer.Signer{Domain: n.Net.Genesis.Domain(), Key: key}, appends: framecopies.NewSender(n.Transport)}
-	h.checker = intake.NewChecker(n, h.sharingLevel)
+	h := &nodeHost{Node: n, signer: answer.Signer{Domain: n.Net.Genesis.Domain(), Key: key}}
+	h.checker = intake.NewChecker(n)
 	h.Answerer = answer.NewAnswerer(n, &h.signer, n.Transport)
 	n.StoredSigner = n.Net.FollowSigner(n.Name, crypto.PubkeyToAddress(key.PublicKey))
 	if h.oldAnchor, err = anchor.Open(disk.OS, anchor.Path(n.AnchorDir, n.Net.Genesis.Hash(), n.Name), n.DataDir); err != nil {

@@ -59,7 +59,6 @@ type Sequencer struct {
 	pause       order.LoopPause    // whether what the replica knows is older than it looks
 	permitGiver *order.PermitGiver // how far leaders may decide
 	announcer   *order.Announcer   // how far leaders have decided
-	assistant   *order.Assistant   // the work that this replica has taken from the leader
 	keeper      *order.Keeper      // the book, and the committed entries that it has yet to decide
 	streams     *deliver.Streams   // the legs that have been sent
 	tracker     *deliver.Tracker   // the legs that have arrived
@@ -91,12 +90,11 @@ func (s *Sequencer) Attach(replica *raftlog.Replica) {
 	s.witnesses = witnesses.NewGuard(replica, s.book, s.eras, s.settlement, network, s.log.Era, s.voucherKeys,
 		s.chains.Topology, host, s.otherSequencers, s.warn)
 	s.offer = offer.NewMeter(replica, replica.Self, network)
-	s.load = load.NewMeter(network)
+	s.load = new(load.Meter)
 
 	s.permitGiver = order.NewPermitGiver(replica, s.book)
 	replica.Stamp = s.permitGiver.Stamp
 	s.announcer = order.NewAnnouncer(s.book, host, s.otherSequencers)
-	s.assistant = order.NewAssistant(s.keeper, host)
 	s.streams = deliver.NewStreams(replica, s.book, host.SendLegs, s.voucherKeys.Own.Tag)
 	s.tracker = deliver.NewTracker(s.book, s.chains)
 	readers, _ := host.(history.Readers)
@@ -132,7 +130,7 @@ func (s *Sequencer) Tick(now time.Time) {
 	if caughtUp := s.updateCaughtUp(); !caughtUp {
 		return
 	}
-	s.shareWork()
+	s.load.Tick(now)
 	s.streams.StreamBacklogs()
 	s.heartbeat()
 	if s.service != nil {
@@ -154,18 +152,4 @@ func (s *Sequencer) Restore(in *checkpoint.Reader) (install func(), err error) {
 			s.stopServing()
 		}
 	}, err
-}
-
-// shareWork runs in each tick.
-func (s *Sequencer) shareWork() {
-	var roundTrip time.Duration
-	if s.leadership != nil {
-		roundTrip = s.Replica.Timing().RoundTrip
-	}
-	s.load.NoteDistance(s.Replica.Timing().RoundTrip, s.leadership != nil)
-	s.load.WatchLinks(s.now, roundTrip)
-	passed := s.load.Tick(s.now)
-	if s.leadership != nil {
-		s.leadership.sharer.Tick(s.now, passed)
-	}
 }

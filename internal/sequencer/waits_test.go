@@ -7,6 +7,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -33,7 +34,7 @@ func (c *cluster) lastDecision() (decision admission.Decision) {
 }
 
 func (r *replica) hasProposedReview() bool {
-	entry, err := admission.DecodeEntry(r.lastProposal)
+	entry, err := admission.DecodeEntry(storage.ProposalOf(r.log[len(r.log)-1].Data))
 	return err == nil && entry.ReviewsWaiting
 }
 

@@ -67,7 +67,6 @@ var Routes = slices.Concat(
 	raftRoutes,
 	witnessesRoutes,
 	decidingRoutes,
-	sharingRoutes,
 	releaseRoutes,
 	submissionRoutes,
 	deliveryRoutes,
@@ -97,8 +96,6 @@ func PayloadBytes(message any) (bytes int) {
 		for _, entry := range m.Entries {
 			bytes += len(entry.Data)
 		}
-	case *FrameCopy:
-		bytes = len(m.Requests)
 	case *Submit:
 		bytes = len(m.Requests)
 	case *Legs:

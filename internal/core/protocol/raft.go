@@ -87,9 +87,4 @@ type Holder struct {
 type Entry struct {
 	Term uint64 `pb:"1"`
 	Data []byte `pb:"2"`
-	// Omitted lists the frames that have been left out of Data, in order. Checksum is then the XXH64 of the whole data.
-	Omitted  []OmittedFrame `pb:"90"`
-	Checksum uint64         `pb:"91"`
-	// Index is for the sender, which omits the frames. The receiver counts on from the index in the message.
-	Index uint64 `pb:"92"`
 }

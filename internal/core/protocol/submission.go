@@ -38,8 +38,6 @@ type Heartbeat struct {
 	Held Basis `pb:"9"`
 	// RegistryVersion is that of the sender's list of chains.
 	RegistryVersion uint64 `pb:"45"`
-	// WantsCopies asks for a FrameCopy of each frame that goes to another sequencer.
-	WantsCopies bool `pb:"90"`
 	// NextSequence is that of the sender's book, or 0 if the sender cannot serve a SequencedTransfer.
 	NextSequence promise.Sequence `pb:"115"`
 	// TakesTerms and HasRelease5 say that the sender's book has the rules of release 3, and those of release 5.
@@ -107,8 +105,6 @@ type Submit struct {
 	Requests    []byte        `pb:"5"` // the requests one after another, as AppendRequest encodes them
 	// Hints is optional, and has an ethtx.Hint for each transaction of Requests. It does not enter the log.
 	Hints []byte `pb:"25"`
-	// CopiedTo names the followers that have been sent a FrameCopy.
-	CopiedTo []string `pb:"90"`
 	// GivenUpAtMs, unless it is 0, is a time on the leader's clock by which the gateway has given up the frame. The leader
 	// drops a frame that comes later, because its clients may have been refused elsewhere since.
 	GivenUpAtMs uint64 `pb:"185"`

@@ -75,8 +75,7 @@ type Tuning struct {
 	// block's cut-off that much earlier.
 	ChainLegsPerSecond int64 `toml:"chain_legs_per_second"`
 	ChainMiBPerSecond  int64 `toml:"chain_mib_per_second"`
-	// ShareMiBPerSecond is the growth of the sequencers' log from which other nodes take work from the leader. That adds a
-	// hop to each receipt, and spares the leader's link. 0 stands for the default. See journal/sharing.md.
+	// ShareMiBPerSecond has no effect. The files of release 5 may have it.
 	ShareMiBPerSecond float64 `toml:"share_mib_per_second,omitzero"`
 	// LogMiB is how much of its log a sequencer keeps. A replica that is further behind fetches a peer's checkpoint.
 	LogMiB int64 `toml:"log_mib"`
@@ -124,10 +123,6 @@ func DefaultTuning() Tuning {
 		Limits:             DefaultLimits(),
 	}
 }
-
-// ShareBytesPerSecond returns ShareMiBPerSecond in bytes. The default is reached at about 95,000 ordinary requests a
-// second, when the leader sends 220 MB a second.
-func (t *Tuning) ShareBytesPerSecond() float64 { return cmp.Or(t.ShareMiBPerSecond, 64) * (1 << 20) }
 
 // Topology is the content of network.toml.
 type Topology struct {
@@ -255,8 +250,6 @@ func (t *Tuning) validate() error {
 		return errors.New("set tuning.lag_limit above zero and below tuning.cutoff, so that a chain is refused before it can miss a block")
 	case t.SilenceLimit <= 0 || t.FinalityLimit <= 0:
 		return errors.New("set tuning.silence_limit and finality_limit above zero")
-	case !(t.ShareMiBPerSecond >= 0):
-		return errors.New("set tuning.share_mib_per_second above zero, or remove it")
 	case t.ChainLegsPerSecond < 1 || t.ChainMiBPerSecond < 1:
 		return errors.New("set tuning.chain_legs_per_second and chain_mib_per_second above zero")
 	case t.LogMiB < 1 || t.MaxAccounts < 1 || t.RetainMiB < 1 || t.RetainFor <= 0:

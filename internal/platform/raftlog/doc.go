@@ -32,7 +32,7 @@
 //   - votes.go, nonvoters.go and holders.go apply package voting, and advice.go takes the state machine's part.
 //   - members.go keeps the list of replicas, listchanges.go changes it, and listrequests.go takes the operator's orders.
 //   - tick.go applies package leadership, handover.go transfers the lead, and readiness.go says who could take it.
-//   - followerwork.go serves a state machine whose leader leaves work to its followers.
+//   - learncommit.go lets a state machine tell a follower of a commit.
 //   - catchup.go sends a lagging follower the entries that the leader has only on disk.
 //   - checkpoint.go schedules the replica's checkpoints, and fetches a peer's when entries are not enough.
 //   - nodehost.go is the Host of a real node, and logger.go passes raft's log lines to that node's logger.
@@ -89,5 +89,5 @@
 //     back, and numbers the replicas in its own way (members.go). This relies on raft obeying such a call at once, and
 //     on a replica voting for and following one that its configuration lacks.
 //  15. A follower whose state machine has heard of a commit gives raft a heartbeat in the leader's name, and drops the
-//     response (followerwork.go). This relies on raft taking that commit index, and on the response repeating the context.
+//     response (learncommit.go). This relies on raft taking that commit index, and on the response repeating the context.
 package raftlog

@@ -202,7 +202,7 @@ func (r *Replica) send(m addressed) {
 	// The entries travel in the envelope, outside the protobuf encoding.
 	entries := make([]protocol.Entry, len(m.Entries))
 	for i, e := range m.Entries {
-		entries[i] = protocol.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.Data}
+		entries[i] = protocol.Entry{Term: e.GetTerm(), Data: e.Data}
 	}
 	m.Entries = nil
 	encoded, err := proto.Marshal(m.Message)

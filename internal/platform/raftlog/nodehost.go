@@ -131,9 +131,7 @@ func (h *nodeHost) checkpointLoop() {
 
 // Send implements Host.
 func (h *nodeHost) Send(to string, message any) {
-	if envelope, isRaft := message.(*protocol.Raft); isRaft && h.replica.SendEnvelope != nil {
-		h.replica.SendEnvelope(to, envelope)
-	} else if isRaft && len(envelope.Entries) > 0 {
+	if envelope, isRaft := message.(*protocol.Raft); isRaft && len(envelope.Entries) > 0 {
 		h.Transport.Post(to, message)
 	} else {
 		h.Transport.Send(to, message) // Neither an acknowledgement nor a heartbeat may wait for a long turn.

@@ -43,14 +43,8 @@ func (r *Replica) canLead() bool {
 	return r.CaughtUp() && !r.behind() && !r.stopping && !r.advice.UnfitToLead
 }
 
-// maxUnwrittenEntries is how many committed entries a prompt follower's disk may lack. At twice as many, raft may stop
-// sending it entries.
-const maxUnwrittenEntries = inflightBytes / messageBytes / 2
-
 // A Contact says how a replica's peers are doing, as far as it hears.
 type Contact struct {
-	// Prompt names the followers that this leader hears, and that keep up with its log.
-	Prompt []string
 	// Unheard names the voters that have long been silent, and is never nil. Two followers need each other only once their
 	// leader is gone.
 	Unheard []string
@@ -63,9 +57,6 @@ func (r *Replica) Contact() Contact {
 		p := &r.peers[i]
 		if name == r.Self {
 			continue
-		}
-		if p.canLead && p.Silence < r.ElectionTimeout && p.durable.Index+maxUnwrittenEntries >= r.applied.Index {
-			c.Prompt = append(c.Prompt, name)
 		}
 		if r.isVoter(uint64(i+1)) && p.Silence >= longSilence && r.isLost(p.Silence) {
 			c.Unheard = append(c.Unheard, name)

@@ -97,8 +97,6 @@ type Config struct {
 	// ApplyBytes bounds the entries that one Flush applies, so that a replica with a backlog still responds to its
 	// peers. The default is 128 KiB.
 	ApplyBytes uint64
-	// SendEnvelope, if it is set, sends the envelopes of a real node in place of its transport. It must not block.
-	SendEnvelope func(to string, envelope *protocol.Raft)
 	// Stamp, if it is set, adds the state machine's fields to each envelope.
 	Stamp func(now time.Time, envelope *protocol.Raft)
 	// Seed determines the incarnation and the random election delays. It must be different at every start.

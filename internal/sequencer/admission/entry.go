@@ -128,9 +128,22 @@ func (e *Entry) Append(b []byte) []byte {
 	}
 	b = wire.AppendBytes(append(slices.Grow(b, size), byte(cmp.Or(e.Rules, LatestRules))), header)
 	for _, frame := range e.Frames {
-		b = wire.AppendBytes(b, frame)
+		b = AppendFrame(b, frame)
 	}
 	return b
+}
+
+// AppendFrame adds a frame, which is the concatenation of pieces, to an encoded entry.
+func AppendFrame(entry []byte, pieces ...[]byte) []byte {
+	length := 0
+	for _, piece := range pieces {
+		length += len(piece)
+	}
+	entry = wire.AppendUint(entry, uint64(length))
+	for _, piece := range pieces {
+		entry = append(entry, piece...)
+	}
+	return entry
 }
 
 // DecodeEntry reads what Encode wrote. The frames point into data.

@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/sequencer/framecopies"
 )
 
 // Recovering a frame's senders takes about as long as replicating it, so the leader does both at once. The log may
@@ -17,36 +16,7 @@ import (
 //     has decided an entry that fails it, or a later one.
 
 // A Check is the check of some frames' senders, which runs off the event loop. A nil Check has passed.
-type Check struct {
-	state atomic.Uint32
-	start func() // nil unless the check is deferred
-	// copied follows the frame to Host.Proposing. It is nil unless the followers have been sent copies.
-	copied *framecopies.Frame
-}
-
-// DeferredCheck returns a check that has not begun, because a follower may do it (order/sharedchecks.go). Otherwise the
-// leader begins it with Start, which calls start. That must not block.
-func DeferredCheck(start func(*Check)) *Check {
-	check := new(Check)
-	check.start = func() { start(check) }
-	return check
-}
-
-// IsDeferred reports whether the check begins only with Start.
-func (c *Check) IsDeferred() bool { return c != nil && c.start != nil }
-
-// Start begins a deferred check on this replica.
-func (c *Check) Start() { c.start() }
-
-// CopiesOf returns the frames of some checks of which the followers have been sent copies.
-func CopiesOf(checks []*Check) (copied []*framecopies.Frame) {
-	for _, check := range checks {
-		if check != nil && check.copied != nil {
-			copied = append(copied, check.copied)
-		}
-	}
-	return copied
-}
+type Check struct{ state atomic.Uint32 }
 
 // These are the states of a Check.
 const (

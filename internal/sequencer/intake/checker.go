@@ -18,8 +18,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/batchcrypto/secp256k1"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
-	"github.com/keelhaul/keelhaul/internal/sequencer/framecopies"
-	"github.com/keelhaul/keelhaul/internal/sequencer/load"
 )
 
 // A chain voids a leg whose signature or form is wrong, and the escrow then pays the beneficiary that the gateway has
@@ -39,25 +37,21 @@ type Checker struct {
 	HasRelease6 atomic.Bool
 
 	node    *node.Node
-	sharing func() load.Level // may be called on any goroutine
 	latency prometheus.Observer
 	queue   chan *parsedFrame
 	due     chan struct{} // holds a signal while the queued frames should be checked
 	buffers sync.Pool     // of *parsedFrame
 	hints   ethtx.HintCache
 
-	// lateAt is when a check last took longer than lateCheck, or nil.
-	lateAt atomic.Pointer[time.Time]
 	// distrusted has the names of the gateways that have sent a false frame. Their frames are checked before they are
 	// proposed, so that such a gateway can delay the requests of others only once.
 	distrusted sync.Map
 }
 
 // NewChecker returns a checker whose queued checks run once Start is called.
-func NewChecker(n *node.Node, sharing func() load.Level) *Checker {
+func NewChecker(n *node.Node) *Checker {
 	return &Checker{
 		node:    n,
-		sharing: sharing,
 		latency: n.Latency("keelhaul_sequencer_check_seconds", "Time from a frame's arrival until its senders are checked."),
 		queue:   make(chan *parsedFrame, maxUncheckedFrames),
 		due:     make(chan struct{}, 1),
@@ -114,7 +108,7 @@ func (c *Checker) Receive(gateway string, messages []any) []any {
 		f.checkForm(c.node.Net.Current())
 		if _, isDistrusted := c.distrusted.Load(gateway); f.err == nil && !isDistrusted {
 			unchecked := &UncheckedSubmit{Submit: submit, RequestCount: f.requestCount}
-			messages[i], unchecked.Check = unchecked, c.checkLater(f, submit)
+			messages[i], unchecked.Check = unchecked, c.enqueue(f)
 			continue
 		}
 		if c.confirmSenders([]*parsedFrame{f}); !c.finish(f) {
@@ -124,41 +118,9 @@ func (c *Checker) Receive(gateway string, messages []any) []any {
 	return slices.DeleteFunc(messages, func(message any) bool { return message == nil })
 }
 
-// checkLater queues the check of a frame's senders, or defers it while followers take such checks. It takes over f.
-func (c *Checker) checkLater(f *parsedFrame, submit *protocol.Submit) *Check {
-	gateway, copied := f.gateway, framecopies.NewFrame(f.arrived, submit)
-	if !c.mayDefer() || copied == nil { // Without a copy, a follower has no hints.
-		return c.enqueue(f, &Check{copied: copied})
-	}
-	c.keepHints(f)
-	c.free(f)
-	check := DeferredCheck(func(check *Check) {
-		go func() { // The leader's window bounds these goroutines.
-			f := c.parse(submit.Requests)
-			f.gateway = gateway
-			f.takeHints(submit.Hints)
-			c.enqueue(f, check)
-			c.CheckQueued()
-		}()
-	})
-	check.copied = copied
-	return check
-}
-
-// A leader whose check has taken over lateCheck leaves the checks to its followers for deferringTime. It does not do so
-// sooner, because a commit needs only the quicker follower, and the checks then need each in turn.
-const (
-	lateCheck     = 15 * time.Millisecond
-	deferringTime = 100 * time.Millisecond
-)
-
-func (c *Checker) mayDefer() bool {
-	level, lateAt := c.sharing(), c.lateAt.Load()
-	return level == load.SharesAll || (level > load.SharesNothing && lateAt != nil && time.Since(*lateAt) < deferringTime)
-}
-
-// enqueue leaves a frame for the next CheckQueued, unless enough work has gathered.
-func (c *Checker) enqueue(f *parsedFrame, check *Check) *Check {
+// enqueue leaves a frame for the next CheckQueued, unless enough work has gathered. It takes over f.
+func (c *Checker) enqueue(f *parsedFrame) *Check {
+	check := new(Check)
 	f.check = check
 	isLarge := len(f.txs) >= secp256k1.BackendBatchSizes().ConfirmedShare
 	c.queue <- f
@@ -184,17 +146,6 @@ func (f *parsedFrame) takeHints(hints []byte) {
 	for i := range f.txs {
 		f.txs[i].Hint = ethtx.HintAt(hints, i)
 	}
-}
-
-// keepHints keeps a frame's hints for the delivery of its legs, and for a follower's check.
-func (c *Checker) keepHints(f *parsedFrame) { c.hints.Keep(f.txs) }
-
-// KeepHints keeps the hints of a gateway's copy of a frame.
-func (c *Checker) KeepHints(m *protocol.FrameCopy) {
-	f := c.parse(m.Requests)
-	f.takeHints(m.Hints)
-	c.keepHints(f)
-	c.free(f)
 }
 
 // HintsFor returns the hints that have been kept for some transactions, as protocol.Legs carries them.
@@ -238,10 +189,7 @@ func (c *Checker) run(ctx context.Context) {
 // finish reports whether a gateway's frame has passed, and frees f.
 func (c *Checker) finish(f *parsedFrame) bool {
 	defer c.free(f)
-	took := time.Since(f.arrived)
-	if c.latency.Observe(took.Seconds()); took > lateCheck {
-		c.lateAt.Store(new(time.Now()))
-	}
+	c.latency.Observe(time.Since(f.arrived).Seconds())
 	if f.err != nil {
 		c.distrusted.Store(f.gateway, true)
 		c.node.Logger.Error("dropping a false frame; a gateway is faulty or compromised, and should be removed",
@@ -328,7 +276,7 @@ func (c *Checker) confirmSenders(frames []*parsedFrame) {
 	}
 	ethtx.RecoverInParallel(txs, errs)
 	for _, f := range frames {
-		c.keepHints(f)
+		c.hints.Keep(f.txs)
 		for i := 0; i < len(f.txs) && f.err == nil; i++ {
 			tx, named := &f.txs[i], f.named[i]
 			if f.err = errs[i]; f.err == nil && named != (txNames{tx.Hash, tx.From}) {

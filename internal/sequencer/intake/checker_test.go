@@ -15,7 +15,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
-	"github.com/keelhaul/keelhaul/internal/sequencer/load"
 )
 
 func decodedTransfer(t testing.TB, chainID uint64, changes ...func(*types.DynamicFeeTx)) ethtx.Tx {
@@ -31,7 +30,7 @@ func encodedRequest(txs ...ethtx.Tx) []byte {
 }
 
 func newTestChecker(g *genesis.Genesis) *Checker {
-	return NewChecker(&node.Node{Net: &config.Network{Genesis: g}, Logger: slog.New(slog.DiscardHandler)}, func() load.Level { return load.SharesNothing })
+	return NewChecker(&node.Node{Net: &config.Network{Genesis: g}, Logger: slog.New(slog.DiscardHandler)})
 }
 
 // newWaryChecker returns a checker that checks the frames of "gateway" before it passes them on.

@@ -12,10 +12,13 @@ import (
 // Queue.Take has returned it.
 type Frame struct {
 	Gateway string
-	// Submit may also have the requests of the session's next frames, which were joined to it.
+	// Submit has the numbers of the first of the frames that were joined, and the AwaitedChains of all. The requests are
+	// in Pieces.
 	Submit       *protocol.Submit
+	Pieces       [][]byte // one for each of the frames that were joined
+	Checks       []*Check // likewise
+	Bytes        int      // of all pieces
 	RequestCount int
-	Checks       []*Check // one for each of the frames that were joined
 	ReceivedAt   time.Time
 }
 

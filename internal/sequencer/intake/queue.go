@@ -22,13 +22,8 @@ type Queue struct {
 	sessions *Sessions
 	epoch    promise.Epoch
 
-	frames []queuedFrame // oldest first
-	bytes  int           // the size of their requests
-}
-
-type queuedFrame struct {
-	frame    Frame
-	isJoined bool // the frame's Submit is a copy, to which the requests of later frames have been added
+	frames []Frame // oldest first
+	bytes  int     // the size of their requests
 }
 
 // NewQueue returns an empty queue, and ends all sessions, so that none continues with frames missing.
@@ -56,36 +51,32 @@ func (q *Queue) Add(now time.Time, gateway string, unchecked *UncheckedSubmit) {
 	if count == 0 {
 		count = protocol.CountRequests(m.Requests)
 	}
-	frame := q.joinLast(gateway, m, count)
+	frame := q.findJoinable(gateway, m, count)
 	if frame == nil {
-		q.frames = append(q.frames, queuedFrame{frame: Frame{Gateway: gateway, Submit: m, RequestCount: count, ReceivedAt: now}})
-		frame = &q.frames[len(q.frames)-1].frame
+		numbers := *m // A message that has been sent must not change.
+		numbers.Requests, numbers.Hints = nil, nil
+		q.frames = append(q.frames, Frame{Gateway: gateway, Submit: &numbers, ReceivedAt: now})
+		frame = &q.frames[len(q.frames)-1]
 	}
-	frame.Checks = append(frame.Checks, unchecked.Check)
+	frame.Pieces, frame.Checks = append(frame.Pieces, m.Requests), append(frame.Checks, unchecked.Check)
+	frame.Bytes += len(m.Requests)
+	frame.RequestCount += count
+	frame.Submit.AwaitedChains |= m.AwaitedChains
 }
 
-// joinLast appends a frame to the session's previous frame, if that is still queued and both are small, and returns
-// the result, or else nil. Joined frames share a signature and an answer, so a gateway can send often at little cost.
-func (q *Queue) joinLast(gateway string, m *protocol.Submit, requestCount int) *Frame {
+// findJoinable returns the session's previous frame, if that is still queued and both are small, or else nil. Joined
+// frames share a signature and an answer, so a gateway can send often at little cost.
+func (q *Queue) findJoinable(gateway string, m *protocol.Submit, requestCount int) *Frame {
 	for i := len(q.frames) - 1; i >= 0; i-- {
-		queued := &q.frames[i]
-		frame, last := &queued.frame, queued.frame.Submit
-		if frame.Gateway != gateway || last.Incarnation != m.Incarnation {
+		frame := &q.frames[i]
+		if frame.Gateway != gateway || frame.Submit.Incarnation != m.Incarnation {
 			continue
 		}
-		tooLarge := len(last.Requests)+len(m.Requests) > JoinedFrameBytes
+		tooLarge := frame.Bytes+len(m.Requests) > JoinedFrameBytes
 		tooMany := frame.RequestCount+requestCount > protocol.MaxFrameRequests
-		if last.Session != m.Session || tooLarge || tooMany {
+		if frame.Submit.Session != m.Session || tooLarge || tooMany {
 			return nil
 		}
-		if !queued.isJoined { // A message that has been sent must not change, so the frame gets a copy.
-			frame.Submit = new(*last)
-			frame.Submit.Requests = slices.Clip(last.Requests)
-			queued.isJoined = true
-		}
-		frame.Submit.Requests = append(frame.Submit.Requests, m.Requests...)
-		frame.Submit.AwaitedChains |= m.AwaitedChains
-		frame.RequestCount += requestCount
 		return frame
 	}
 	return nil
@@ -94,11 +85,10 @@ func (q *Queue) joinLast(gateway string, m *protocol.Submit, requestCount int) *
 // dropQueued drops the queued frames of a gateway that starts a new session, as if the network had lost them. Nobody
 // would read their answers, and on a slow disk the frames would delay their own copies until those timed out too.
 func (q *Queue) dropQueued(from gatewayIncarnation) {
-	q.frames = slices.DeleteFunc(q.frames, func(queued queuedFrame) bool {
-		m := queued.frame.Submit
-		superseded := from == gatewayIncarnation{queued.frame.Gateway, m.Incarnation}
+	q.frames = slices.DeleteFunc(q.frames, func(queued Frame) bool {
+		superseded := from == gatewayIncarnation{queued.Gateway, queued.Submit.Incarnation}
 		if superseded {
-			q.bytes -= len(m.Requests)
+			q.bytes -= queued.Bytes
 		}
 		return superseded
 	})
@@ -106,10 +96,10 @@ func (q *Queue) dropQueued(from gatewayIncarnation) {
 
 // Take removes the oldest frame. The queue must not be empty.
 func (q *Queue) Take() Frame {
-	frame := q.frames[0].frame
-	q.frames[0] = queuedFrame{}
+	frame := q.frames[0]
+	q.frames[0] = Frame{}
 	q.frames = q.frames[1:]
-	q.bytes -= len(frame.Submit.Requests)
+	q.bytes -= frame.Bytes
 	return frame
 }
 
@@ -127,6 +117,6 @@ func (q *Queue) Bytes() int { return q.bytes }
 
 // Frames yields the queued frames, oldest first.
 func (q *Queue) Frames(yield func(*Frame) bool) {
-	for i := 0; i < len(q.frames) && yield(&q.frames[i].frame); i++ {
+	for i := 0; i < len(q.frames) && yield(&q.frames[i]); i++ {
 	}
 }

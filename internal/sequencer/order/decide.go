@@ -62,7 +62,6 @@ type Decider struct {
 	settlement *settle.View
 	windows    *chains.WindowChooser
 	announcer  *Announcer
-	sharer     *Sharer
 	proposer   *Proposer
 	permits    *Permits
 	wake       func() // asks for another Flush soon
@@ -79,12 +78,12 @@ type Decider struct {
 // NewDecider returns the decider of the present term.
 func NewDecider(
 	keeper *Keeper, tuning *config.Tuning, chains *chains.Monitor, settlement *settle.View,
-	windows *chains.WindowChooser, announcer *Announcer, sharer *Sharer, proposer *Proposer,
+	windows *chains.WindowChooser, announcer *Announcer, proposer *Proposer,
 	permits *Permits, wake func(), placedAnew func(),
 ) *Decider {
 	return &Decider{
 		keeper: keeper, tuning: tuning, chains: chains, settlement: settlement, windows: windows,
-		announcer: announcer, sharer: sharer, proposer: proposer, permits: permits, wake: wake,
+		announcer: announcer, proposer: proposer, permits: permits, wake: wake,
 		placedAnew: placedAnew, replica: keeper.replica, book: keeper.book, term: keeper.replica.Term(),
 	}
 }
@@ -129,9 +128,6 @@ func (d *Decider) Decide(now time.Time) {
 		}
 		for _, frame := range next.Frames {
 			budget -= len(frame)
-		}
-		if next.windowSource == next {
-			d.sharer.confirm(next.at)
 		}
 		d.keeper.decideThrough(next.at.Index)
 	}

@@ -8,8 +8,6 @@
 //     from a majority. decide.go has the argument.
 //   - An Announcer tells the followers how far the leader has decided.
 //
-// Under heavy load, a Sharer also leaves checks to the followers' Assistants.
-//
 // Only what is committed is decided (G5). Clocks and measurements only choose what the leader writes into an entry, so
 // all replicas keep the same book.
 package order

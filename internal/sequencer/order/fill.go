@@ -117,12 +117,11 @@ func (f *Filler) proposeNext(now time.Time) bool {
 	if f.proposer.disksAreVerySlow() {
 		fullBytes = loneEntryBytes
 	}
-	var checks []*intake.Check
-	entry.Frames, checks = f.dequeue(now, f.replica.Position().Last.Index+1, fullBytes)
-	f.chargeLog(now, entry.Frames)
+	frames := f.dequeue(now, f.replica.Position().Last.Index+1, fullBytes)
+	f.chargeLog(now, frames)
 	f.proposedAt = now
 	f.mayProposeCleanup = false
-	f.proposer.ProposeEntry(now, entry, checks...)
+	f.proposer.ProposeEntry(now, entry, frames...)
 	return true
 }
 
@@ -150,27 +149,26 @@ func (f *Filler) logHasRoom(now time.Time) bool {
 // chargeLog counts frames against the log's rate limit. Requests that the book will refuse cost their clients nothing,
 // and take up the log like any others. So the log takes requests no faster than the chains' blocks could hold them, or
 // than minLogRate if that is higher.
-func (f *Filler) chargeLog(now time.Time, frames [][]byte) {
+func (f *Filler) chargeLog(now time.Time, frames []intake.Frame) {
 	bytesPerSecond := max(f.book.BytesPerSecond(), minLogRate)
 	if f.logPaidUntil.Before(now) {
 		f.logPaidUntil = now
 	}
 	for _, frame := range frames {
-		cost := time.Duration(len(frame)) * time.Second / time.Duration(bytesPerSecond)
+		cost := time.Duration(frame.Bytes) * time.Second / time.Duration(bytesPerSecond)
 		f.logPaidUntil = f.logPaidUntil.Add(cost)
 	}
 }
 
 // dequeue returns the frames for the entry that will get the given index. They are in flight until it is decided.
-func (f *Filler) dequeue(now time.Time, entry uint64, fullBytes int) (frames [][]byte, checks []*intake.Check) {
+func (f *Filler) dequeue(now time.Time, entry uint64, fullBytes int) (frames []intake.Frame) {
 	for entryBytes := 0; !f.queue.IsEmpty() && entryBytes < fullBytes; {
 		frame := f.queue.Take()
-		requests := frame.Submit.Requests
-		f.inFlight.add(now, frame, LoggedFrame{entry: entry, frame: len(frames), bytes: len(requests)})
-		frames, checks = append(frames, requests), append(checks, frame.Checks...)
-		entryBytes += len(requests)
+		f.inFlight.add(now, frame, LoggedFrame{entry: entry, frame: len(frames), bytes: frame.Bytes})
+		frames = append(frames, frame)
+		entryBytes += frame.Bytes
 	}
-	return frames, checks
+	return frames
 }
 
 // NoteCommitted notes the time for the frames of an entry.

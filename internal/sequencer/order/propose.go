@@ -37,9 +37,7 @@ type Proposer struct {
 	chains     *chains.Monitor
 	windows    *chains.WindowChooser
 	pause      *LoopPause
-	sharer     *Sharer
-	// proposing is given each entry just before it is proposed, with the checks of its frames.
-	proposing func(at raftlog.EntryID, data []byte, checks []*intake.Check)
+	proposing  func() // is called just before each entry is proposed
 
 	// accountedUntil is the local time from which the next entry's ElapsedMs is measured. The book reads no real clock.
 	// The book's clock, Book.ClockMs, is the sum of the ElapsedMs of all decided entries.
@@ -64,11 +62,11 @@ type Proposer struct {
 func NewProposer(
 	now time.Time, replica *raftlog.Replica, book *book.View, network *config.Network,
 	settlement *settle.View, chains *chains.Monitor, windows *chains.WindowChooser, pause *LoopPause,
-	sharer *Sharer, proposing func(at raftlog.EntryID, data []byte, checks []*intake.Check),
+	proposing func(),
 ) *Proposer {
 	return &Proposer{
 		accountedUntil: now, replica: replica, book: book, network: network, settlement: settlement, chains: chains,
-		windows: windows, pause: pause, sharer: sharer, proposing: proposing,
+		windows: windows, pause: pause, proposing: proposing,
 	}
 }
 
@@ -174,13 +172,16 @@ func (p *Proposer) rules() admission.Rules {
 // restartClock leaves the time until now out of the next entry's ElapsedMs.
 func (p *Proposer) restartClock(now time.Time) { p.accountedUntil = now }
 
-// ProposeEntry appends an entry to the log. The caller must have checked MayPropose.
-func (p *Proposer) ProposeEntry(now time.Time, entry *admission.Entry, checks ...*intake.Check) {
+// ProposeEntry appends an entry to the log, with the gateways' frames in it. The caller must have checked MayPropose.
+func (p *Proposer) ProposeEntry(now time.Time, entry *admission.Entry, frames ...intake.Frame) {
+	p.proposing()
 	entry.Rules = p.rules()
 	p.entryBuffer = entry.Append(p.entryBuffer[:0])
-	at := raftlog.EntryID{Index: p.replica.Position().Last.Index + 1, Term: p.replica.Term()}
-	p.proposing(at, p.entryBuffer, checks)
-	p.sharer.assignChecks(now, at.Index, checks)
+	var checks []*intake.Check
+	for i := range frames {
+		p.entryBuffer = admission.AppendFrame(p.entryBuffer, frames[i].Pieces...)
+		checks = append(checks, frames[i].Checks...)
+	}
 	if accepted := p.replica.Propose(p.entryBuffer); !accepted {
 		panic("a leader could not propose") // The frames in flight would no longer match the log.
 	}

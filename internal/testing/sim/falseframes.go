@@ -31,7 +31,7 @@ func (c checkingCore) Receive(now time.Time, from string, message any) {
 			frame = falsify(*frame)
 			c.node.counts["false frame"]++
 		}
-		message = &intake.UncheckedSubmit{Submit: frame, Check: c.node.checkFrame(frame.Requests)}
+		message = &intake.UncheckedSubmit{Submit: frame, Check: c.node.Check([][]byte{frame.Requests})}
 	}
 	c.Sequencer.Receive(now, from, message)
 }
@@ -50,23 +50,9 @@ func falsify(frame protocol.Submit) *protocol.Submit {
 	return &frame
 }
 
-// alwaysShare is a Tuning.ShareMiBPerSecond at which followers take all the work that they can.
-const alwaysShare = 1e-12
-
-// checkFrame returns the check of a gateway's frame, which is deferred if followers may take it.
-func (s *sequencerNode) checkFrame(frame []byte) *intake.Check {
-	if s.Tuning.ShareMiBPerSecond != alwaysShare {
-		return s.Check([][]byte{frame})
-	}
-	return intake.DeferredCheck(func(check *intake.Check) { s.runCheck(check, [][]byte{frame}) })
-}
-
+// Check takes 1 to 6 ms, so that it ends now before the commit and now after it.
 func (s *sequencerNode) Check(frames [][]byte) *intake.Check {
-	return s.runCheck(new(intake.Check), frames)
-}
-
-// runCheck takes 1 to 6 ms, so that it ends now before the commit and now after it.
-func (s *sequencerNode) runCheck(check *intake.Check, frames [][]byte) *intake.Check {
+	check := new(intake.Check)
 	s.after(1+millis(len(frames[0])%6), func() {
 		check.End(!slices.ContainsFunc(frames, func(frame []byte) bool { return bytes.Contains(frame, falseSender[:]) }))
 	})

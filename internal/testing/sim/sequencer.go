@@ -13,7 +13,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/sequencer/answer"
 	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
-	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
 	"github.com/keelhaul/keelhaul/internal/sequencer/offer"
 )
 
@@ -148,4 +147,4 @@ func (s *sequencerNode) Reply(draft *answer.Draft) {
 
 func (s *sequencerNode) Gateways() []string { return s.Names(config.Gateway) }
 
-func (*sequencerNode) Proposing(raftlog.EntryID, []byte, []*intake.Check) {}
+func (*sequencerNode) Proposing() {}

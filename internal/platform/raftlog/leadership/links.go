@@ -169,8 +169,6 @@ type Timing struct {
 	// FailoverTime is how long it would take from a leader's falling silent until its successor has decided the entries
 	// that it inherits. Half of the timeout is added for the successor's own work.
 	FailoverTime time.Duration
-	// Patience is how long a leader waits for work that it has left to a follower, on a calm network.
-	Patience time.Duration
 }
 
 // Timing returns the present Timing.
@@ -178,7 +176,6 @@ func (l *Links) Timing() Timing {
 	return Timing{
 		Jitter: l.jitter, RoundTrip: l.roundTrip, WriteTime: l.writeTime,
 		FailoverTime: l.Timeout() + l.ElectionTimeout/2 + roundTripsPerFailover*l.roundTrip + writesPerFailover*l.writeTime,
-		Patience:     l.HeartbeatInterval() + min(2*l.roundTrip, l.ElectionTimeout/4),
 	}
 }
 

@@ -48,8 +48,6 @@ type network struct {
 	isPublic bool
 	// foundingChains is how many chains the first genesis has.
 	foundingChains int
-	// shareMiBPerSecond is the tuning of that name.
-	shareMiBPerSecond float64
 	// predecessors are the networks that this one has succeeded, and succeededAt is when the last of them ended.
 	predecessors []*genesis.Genesis
 	succeededAt  moment
@@ -90,7 +88,6 @@ func (n *network) create(random *rand.Rand, mayPrune bool) {
 	tuning.Limits = config.LoadTestLimits()
 	tuning.Limits.Connections = maxConnections
 	tuning.LogMiB = oneOf(random, 1, 4, tuning.LogMiB)
-	tuning.ShareMiBPerSecond = n.shareMiBPerSecond
 	if n.prunes = random.IntN(4) == 0 && mayPrune; n.prunes {
 		tuning.RetainMiB, tuning.RetainFor = 1, 5*time.Second
 	}

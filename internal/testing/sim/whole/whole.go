@@ -65,7 +65,6 @@ func Main(runtime kernel.Runtime, keelhaul Command) {
 		w := newWorld(k, keelhaul, seed)
 		w.standbys = standbysOf(seed)
 		w.isPublic = isPublicSeed(seed)
-		w.shareMiBPerSecond = shareMiBPerSecondOf(seed)
 		if len(os.Args) > 2 {
 			w.pin(knownBug(must(strconv.Atoi(os.Args[2]))))
 		}

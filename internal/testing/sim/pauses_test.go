@@ -1,25 +1,13 @@
 package sim
 
 import (
-	"io"
 	"slices"
 	"testing"
 )
 
-// TestSharedWork plays the scenarios of TestSeeds and TestStalls with followers that deliver and check.
-// Guarantees: G18.
-func TestSharedWork(t *testing.T) {
-	playSeeds(t, func(seed uint64, logOutput io.Writer) Result {
-		w := newWorldOf(append([]scenario{failovers, failovers, storm, storm, storm, disaster}, stallScenarios...), seed, logOutput)
-		w.Tuning.ShareMiBPerSecond = alwaysShare
-		return w.play()
-	})
-}
-
 func TestAPauseExcusesNoPromiseThatWasStillUndecided(t *testing.T) {
 	for seed := range uint64(50) {
 		w := newWorldOf([]scenario{allPaused}, seed, nil)
-		w.Tuning.ShareMiBPerSecond = alwaysShare
 		report(t, seed, w.play())
 		for _, pause := range w.judge.pauses {
 			undecided := w.judge.bySequence[pause.next]

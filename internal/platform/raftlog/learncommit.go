@@ -3,24 +3,12 @@ package raftlog
 import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
-
-// This file has what a state machine needs whose leader leaves work to its followers.
 
 // holds reports whether the log has that very entry.
 func (r *Replica) holds(at EntryID) bool {
 	r.processReady() // Raft may have entries that the store has not received yet.
 	return r.store.Holds(at)
-}
-
-// Proposal returns what was proposed as an entry, or nil unless the replica has that entry in memory.
-func (r *Replica) Proposal(at EntryID) []byte {
-	if !r.holds(at) || at.Index < r.store.First() || !storage.IsProposal(r.store.From(at.Index)[0]) {
-		return nil
-	}
-	return storage.ProposalOf(r.store.From(at.Index)[0].Data)
 }
 
 // ownHeartbeat is the context of a heartbeat that a follower has made itself, and whose response is not sent.
