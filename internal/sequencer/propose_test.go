@@ -17,7 +17,7 @@ func TestNoGatewayGetsTheDecisionsOfAnotherFrame(t *testing.T) {
 	planted := r.leadership.proposer.NewEntry(r.now)
 	planted.Frames = [][]byte{{0xff}}
 	r.leadership.proposer.ProposeEntry(r.now, planted) // The book decides this frame first, and no gateway has sent it.
-	r.now = r.now.Add(order.EntrySpacing)
+	r.now = r.now.Add(order.LongestGathering)
 	r.submit("a", 1, 1, 0, 1)
 	r.Flush(r.now)
 	defer func() {

@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	// EntrySpacing is how long frames gather for the next entry while another entry is in flight, unless the next entry
-	// fills up first. The wait needs no timer, because under such load the event loop is never idle for long.
-	EntrySpacing = 900 * time.Microsecond
+	// LongestGathering is for how long frames gather while the leader's disk is busy. The followers' disks may be quicker.
+	LongestGathering = time.Millisecond
+	// entriesPerRoundTrip bounds the small entries that are on their way to distant followers, and spreads them evenly.
+	entriesPerRoundTrip = 32
 	// loneEntryBytes replaces load.FullEntryBytes while the disks are so slow that only one entry is in flight.
 	loneEntryBytes = 1 << 20
 	// logBurst is the burst that the log's rate limit allows: the leader may propose at once as many bytes as the rate
@@ -141,9 +142,18 @@ func (f *Filler) logHasRoom(now time.Time) bool {
 	if f.proposer.disksAreVerySlow() {
 		return false // An entry that waited for the write before it would take twice as long, and be late.
 	}
-	pipelineFull := f.load.FillsWindow(inFlight, f.inFlight.bytes)
-	gathered := f.queue.Bytes() >= load.FullEntryBytes || now.Sub(f.proposedAt) >= EntrySpacing
-	return gathered && !pipelineFull
+	travelling := min(int(f.replica.Timing().RoundTrip/LongestGathering), entriesPerRoundTrip)
+	return f.hasGathered(now) && !f.load.FillsWindow(inFlight-travelling, f.inFlight.bytes)
+}
+
+// hasGathered reports whether the queued frames should leave, although entries are in flight. An entry that left while the
+// disks were writing would only wait for them there, and each entry costs processor time. So the next one leaves when the
+// leader's own write ends, or the followers commit without it. Both cause a Flush, so this needs no timer.
+func (f *Filler) hasGathered(now time.Time) bool {
+	log, waited := f.replica.Position(), now.Sub(f.proposedAt)
+	disksAreFree := log.Durable == log.Last || log.Pending == 0 || waited >= LongestGathering
+	isSpread := waited >= f.replica.Timing().RoundTrip/entriesPerRoundTrip
+	return disksAreFree && isSpread || f.queue.Bytes() >= load.FullEntryBytes
 }
 
 // chargeLog counts frames against the log's rate limit. Requests that the book will refuse cost their clients nothing,

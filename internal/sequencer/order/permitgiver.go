@@ -22,7 +22,7 @@ const (
 	// timelyWrite is the longest time from an entry's arrival to its acknowledgement that allows an early permit.
 	timelyWrite = 10 * time.Millisecond
 	// roundLife is for how long an echo keeps a round open, beyond two round trips.
-	roundLife = 4 * timing.HeartbeatInterval
+	roundLife = 10 * timing.HeartbeatInterval
 )
 
 // A PermitGiver gives this replica's permits to leaders.
