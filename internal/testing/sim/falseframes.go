@@ -53,7 +53,7 @@ func falsify(frame protocol.Submit) *protocol.Submit {
 // Check takes 1 to 6 ms, so that it ends now before the commit and now after it.
 func (s *sequencerNode) Check(frames [][]byte) *intake.Check {
 	check := new(intake.Check)
-	s.after(1+millis(len(frames[0])%6), func() {
+	s.after(s.checkDelay+1+millis(len(frames[0])%6), func() {
 		check.End(!slices.ContainsFunc(frames, func(frame []byte) bool { return bytes.Contains(frame, falseSender[:]) }))
 	})
 	return check

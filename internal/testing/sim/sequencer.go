@@ -22,6 +22,8 @@ type sequencerNode struct {
 	core   *sequencer.Sequencer
 	signer answer.Signer
 
+	// checkDelay is added to the time of each check of senders.
+	checkDelay millis
 	// legsDelay lets a test plant a bug: it delays the legs on their way to the chains.
 	legsDelay millis
 	// filterMessage lets a test plant a bug: it replaces a message that the core sends, or drops it by returning nil.

@@ -92,6 +92,25 @@ func TestBurstsAloneBreakNoRule(t *testing.T) {
 	})
 }
 
+// slowChecks keeps entries permitted and undecided for a while, so that a successor often needs its leader's resignation.
+func slowChecks(s *sequencerNode) { s.checkDelay = 15 }
+
+// TestANewLeaderAfterSlowChecksBreaksNoRule is the control for plantSilentResignation.
+//
+// Guarantees: G19.
+func TestANewLeaderAfterSlowChecksBreaksNoRule(t *testing.T) {
+	eachSeed(*firstSeed, cmp.Or(*seedCount, 60), func(seed uint64) Result {
+		w := newWorldOf([]scenario{stallAndNewLeader}, seed, nil)
+		for _, s := range w.sequencers {
+			slowChecks(s)
+		}
+		return w.play()
+	}, func(seed uint64, r Result) bool {
+		report(t, seed, r)
+		return true
+	})
+}
+
 // TestASeedOfStallsReplaysExactly plays each of six seeds twice, and requires equal results.
 func TestASeedOfStallsReplaysExactly(t *testing.T) {
 	eachSeed(0, 6, func(seed uint64) Result {
@@ -245,6 +264,7 @@ func plantLowPermits(s *sequencerNode) {
 
 // plantSilentResignation drops the resignation of a deposed leader.
 func plantSilentResignation(s *sequencerNode) {
+	slowChecks(s)
 	s.filterMessage = func(message any) any {
 		if _, resigns := message.(*protocol.Resigned); resigns {
 			return nil
