@@ -54,7 +54,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		}
 		return peers
 	}
-	return queries.Run(ctx, n, idleActor{},
+	err = queries.Run(ctx, n, idleActor{},
 		func(ctx context.Context) error { return testify(ctx, n.Net, store) },
 		func(ctx context.Context) error { return follow(ctx, store, peers, ends.end.Load, n.Net, n.Logger) },
 		func(ctx context.Context) error { return store.KeepRepairing(ctx, peers) },
@@ -63,6 +63,7 @@ func Run(ctx context.Context, n *node.Node) error {
 			return nil
 		},
 	)
+	return objectToFork(err, n.Net, store)
 }
 
 // An endFinder learns from the members where the record ends.

@@ -86,10 +86,9 @@ type electorate struct {
 	findEnd    func(now time.Time, id uint64, found func(height uint64))
 	searchedAt time.Time
 
-	stoppedBy string   // as in protocol.DiskReport
-	awaited   []string // the witnesses for which the election waits
-	problem   string   // why the member has long had no leader, or has stopped, or empty
-	warnedAt  time.Time
+	awaited  []string // the witnesses for which the election waits
+	problem  string   // why the member has long had no leader, or has stopped, or empty
+	warnedAt time.Time
 }
 
 // A peerDisk is what is known of one incarnation of another member.
@@ -242,12 +241,16 @@ func (e *electorate) flush(now time.Time) {
 // checkWitnesses compares what the witnesses have seen with the record. A later block than its last proves a loss only if
 // the other members have none either.
 func (e *electorate) checkWitnesses(now time.Time) {
-	e.stoppedBy = e.log.Trust().Objector
-	if i := slices.IndexFunc(e.peers, func(p *peerDisk) bool { return p.differs }); i >= 0 && e.log.CaughtUp() {
-		e.stoppedBy = e.peers[i].name
+	objector := e.log.Trust().Objector
+	for _, p := range e.peers {
+		if p.differs && e.log.CaughtUp() {
+			objector = p.name
+		} else if p.report != nil { // A witness may not reach every member, and not all may have passed it over.
+			objector = cmp.Or(objector, p.report.StoppedBy)
+		}
 	}
-	if e.stoppedBy != "" {
-		e.witnesses.contradiction = fmt.Errorf("%s has another history, so two different records exist; %s", e.stoppedBy, recoverAdvice)
+	if objector != "" {
+		e.witnesses.contradict(objector, errOtherRecord(objector))
 	}
 	beyond := e.witnesses.compare(e.store.Head().Height)
 	if len(beyond) > 0 && e.log.CaughtUp() && now.Sub(e.searchedAt) > query.ProofTimeout {
@@ -272,7 +275,9 @@ func (e *electorate) exchangeReports() map[string]*protocol.DiskReport {
 		}
 	}
 	own.Ticket, own.Witnessed = e.witnesses.Ticket(), e.witnesses.furthest()
-	own.StoppedBy = e.stoppedBy
+	if e.log.CaughtUp() {
+		own.StoppedBy = e.witnesses.objector
+	}
 	own.Cleared = e.witnesses.cleared(max(own.Highest, own.Witnessed.Height))
 	for _, p := range e.peers {
 		e.net.Send(p.name, own)

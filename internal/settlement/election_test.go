@@ -26,19 +26,26 @@ func (c *cluster) damageLog(member string) {
 	must(c.t, os.WriteFile(paths[0], content, 0o644))
 }
 
+type memberStatus struct {
+	Ready, Leader bool
+	Problem       string
+}
+
+// statusOf returns a member's /status, which is zero if it does not answer.
+func (c *cluster) statusOf(name string) (status memberStatus) {
+	member, _ := c.Node(name)
+	if response, err := http.Get(member.URL() + "/status"); err == nil {
+		defer response.Body.Close()
+		must(c.t, json.NewDecoder(response.Body).Decode(&status))
+	}
+	return status
+}
+
 // staysDown waits until every member names the command to run, and fails if one leads before that.
 func (c *cluster) staysDown() {
 	for _, name := range members {
 		c.until(name+" names keelhaul recover", func() bool {
-			var status struct {
-				Ready, Leader bool
-				Problem       string
-			}
-			member, _ := c.Node(name)
-			if response, err := http.Get(member.URL() + "/status"); err == nil {
-				defer response.Body.Close()
-				must(c.t, json.NewDecoder(response.Body).Decode(&status))
-			}
+			status := c.statusOf(name)
 			if status.Ready || status.Leader {
 				c.t.Fatalf("%s serves", name)
 			}

@@ -36,6 +36,10 @@ func errBehind(by string, reach uint64) error {
 		"or have lost data; %s", reach, by, recoverAdvice)
 }
 
+func errOtherRecord(by string) error {
+	return fmt.Errorf("%s knows blocks that this record lacks, so two different records exist; %s", by, recoverAdvice)
+}
+
 // A blockIndex is what witnesses reads of the member's record.
 type blockIndex interface {
 	HashOf(height uint64) (hash common.Hash, isKnown bool)
@@ -54,7 +58,8 @@ type witnesses struct {
 	waivedAtStart []string
 	// unchecked holds, by node, the oldest report that the record has not been found to fit.
 	unchecked map[string]*protocol.Seen
-	// contradiction says who is proven to know a block that is not this record's, or is nil. It is never cleared.
+	// objector is proven to know a block that is not this record's, and contradiction says how. They are never cleared.
+	objector      string
 	contradiction error
 }
 
@@ -171,7 +176,7 @@ func (w *witnesses) compare(height uint64) (beyond map[string]*protocol.Seen) {
 		hash, isKnown := w.blocks.HashOf(seen.Height)
 		switch {
 		case isKnown && seen.Hash != (common.Hash{}) && seen.Hash != hash && w.isBelieved(name, seen):
-			w.contradiction = fmt.Errorf("%s knows another block %d, so two different records exist; %s", name, seen.Height, recoverAdvice)
+			w.contradict(name, errOtherRecord(name))
 		case seen.Height <= height:
 			w.NoteChecked(name)
 			delete(w.unchecked, name)
@@ -182,11 +187,16 @@ func (w *witnesses) compare(height uint64) (beyond map[string]*protocol.Seen) {
 	return maps.Clone(w.unchecked)
 }
 
+// contradict stops the member.
+func (w *witnesses) contradict(objector string, how error) {
+	w.objector, w.contradiction = objector, how
+}
+
 // checkEnd is given some reports, and a block that the record had not passed when they had all come.
 func (w *witnesses) checkEnd(reports map[string]*protocol.Seen, end uint64) {
 	for _, name := range slices.Sorted(maps.Keys(reports)) {
 		if seen := reports[name]; seen.Height > end && w.isBelieved(name, seen) {
-			w.contradiction = errBehind(name, end)
+			w.contradict(name, errBehind(name, end))
 		} else if seen.Height > end && w.unchecked[name] == seen {
 			delete(w.unchecked, name)
 		}

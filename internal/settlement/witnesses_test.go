@@ -21,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/platform/waiver"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -317,4 +318,33 @@ func TestMembersOnNewMachinesFoundNoSecondRecordBesideASequencerThatKnowsTheFirs
 	c.data = old
 	c.start(everyone...)
 	c.agree()
+}
+
+// The members go back with their anchors, and elect a leader while the chain that knows better is away. It then reaches only
+// one of them.
+//
+// Guarantees: G35.
+func TestAChainThatReturnsWithALostBlockStopsAllMembers(t *testing.T) {
+	t.Parallel()
+	c, backup, final := stoppedCluster(t)
+	record, err := verdictstore.Open(t.Context(), c.Network, "oracle-1", c.path("oracle-1"), slog.New(slog.DiscardHandler))
+	must(t, err)
+	identity, err := c.Identity("settlement-1")
+	must(t, err)
+	signer := &attestor{network: c.Genesis.Hash(), identity: identity, blocks: record.Blocks()}
+	proof := signer.attest(&protocol.SettlementStatus{Height: uint64(final.SettlementBlock), Release: genesis.Release6})
+	must(t, record.Close())
+
+	c.stopWitnesses()
+	c.data = backup
+	c.start(everyone...)
+	c.until("the lost block has been replaced", func() bool { return c.agree().SettlementBlock > final.SettlementBlock })
+	chain, err := transport.New(c.Network, c.Genesis.Chains[0].Name, slog.New(slog.DiscardHandler))
+	must(t, err)
+	defer chain.Close()
+	c.until("all members have a problem", func() bool {
+		chain.Send("settlement-2", &protocol.WantSettlementStatus{Attestation: proof})
+		return !slices.ContainsFunc(members, func(name string) bool { return c.statusOf(name).Problem == "" })
+	})
+	c.staysDown()
 }

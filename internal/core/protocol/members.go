@@ -48,7 +48,7 @@ type DiskReport struct {
 	// Cleared names the witnesses that are waived, or have answered Ticket with no later block than Highest or Witnessed.
 	Cleared []string `pb:"164"`
 	Ticket  uint64   `pb:"460"` // as in WantSeen
-	// StoppedBy names a member for which the sender has stopped, because it has another history.
+	// StoppedBy names a node that has proven the record of the sender, who had caught up, to have lost final blocks.
 	StoppedBy string `pb:"461"`
 }
 

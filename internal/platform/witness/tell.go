@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -32,10 +33,7 @@ func KeepTelling(ctx context.Context, network *config.Network, seen func() proto
 	defer tellers.Wait()
 	var isBeingTold sync.Map // A silent member must not hold up the others.
 	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, tellInterval) {
-		for _, member := range network.CurrentTopology().Names(config.Settlement) {
-			if member == config.AnyGateway { // No member would believe an outsider.
-				continue
-			}
+		for _, member := range listeners(network) {
 			if _, isBusy := isBeingTold.LoadOrStore(member, true); isBusy {
 				continue
 			}
@@ -49,6 +47,20 @@ func KeepTelling(ctx context.Context, network *config.Network, seen func() proto
 			})
 		}
 	}
+}
+
+// TellOnce tells every member one last thing, and returns within a second.
+func TellOnce(network *config.Network, seen protocol.Seen) {
+	var tellers sync.WaitGroup
+	for _, member := range listeners(network) {
+		tellers.Go(func() { tell(context.Background(), network, member, seen) })
+	}
+	tellers.Wait()
+}
+
+// listeners returns the members. An outsider's oracle knows only a gateway, and no member would believe it.
+func listeners(network *config.Network) []string {
+	return slices.DeleteFunc(network.CurrentTopology().Names(config.Settlement), func(name string) bool { return name == config.AnyGateway })
 }
 
 // tell returns the member's ticket, or 0. It ignores a failure, because it is called again.
