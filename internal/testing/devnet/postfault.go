@@ -88,7 +88,7 @@ func (n *Network) postFaults(ctx context.Context, members []*member) error {
 
 // cutPower has the members lose their unsynced writes and end. One that cannot do so, as when it is paused, is killed.
 func (n *Network) cutPower(ctx context.Context, members []*member, processes []process) {
-	const timeToUndoWrites = 2 * time.Second
+	const timeToUndoWrites = 20 * time.Second
 	var cuts sync.WaitGroup
 	for i, m := range members {
 		cuts.Go(func() {

@@ -48,6 +48,7 @@ type Status struct {
 	Replicas        protocol.ReplicaList
 	Problem         string // what only the operator can mend, if anything
 	StallInjected   bool   // a test has stalled the node's disk
+	Slow            string // how a replica is slower than a peer, if it is
 }
 
 // Status asks the node for its /status.

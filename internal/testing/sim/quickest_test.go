@@ -70,6 +70,8 @@ func (s story) expectLeader(want *sequencerNode) {
 }
 
 // Each seed slows the leader of the moment four times, in a random way.
+//
+// Guarantees: G58.
 func TestASlowLeaderMakesWayOnceWithinThreeSecondsAndRefusesNothing(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
