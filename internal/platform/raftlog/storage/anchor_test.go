@@ -1,0 +1,191 @@
+package storage
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/voting"
+)
+
+// anchoredFiles carry two entries, and not three.
+var anchoredFiles = Options{LogBytes: 1 << 20, Anchor: "/anchors/a", CarryBytes: 5 << 10}
+
+func mustSucceed(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// writeFrom returns the write that gives the log the entries of a history from first on.
+func (h history) writeFrom(first uint64) Write {
+	return Write{Base: h.entryID(first - 1), Entries: h.entriesFrom(first)}
+}
+
+// openAnchored returns files whose log is empty, and whose anchor is not marked.
+func openAnchored(t *testing.T, fsys disk.FS, options Options) *Files {
+	f, _, err := OpenFiles(fsys, dataDir, options)
+	mustSucceed(t, err)
+	t.Cleanup(func() { mustSucceed(t, f.Close()) })
+	mustSucceed(t, f.Write([]Write{{Reset: 1}}))
+	return f
+}
+
+// restart returns what a start finds on a disk.
+func restart(t *testing.T, fsys disk.FS) (stored Stored, log history, standing voting.Standing) {
+	f, stored, err := OpenFiles(fsys, dataDir, anchoredFiles)
+	mustSucceed(t, err)
+	for index := max(stored.First, 1); index < stored.Next; index++ {
+		entry, err := f.Read(index)
+		mustSucceed(t, err)
+		if log = append(log, entry.GetTerm()); string(entry.Data) != string(dataAt(log.entryID(index))) {
+			t.Fatalf("entry %d has other data", index)
+		}
+	}
+	mustSucceed(t, f.Close())
+	return stored, log, stored.Anchor.Judge().Standing(protocol.Basis(log.entryID(uint64(len(log)))))
+}
+
+// Guarantees: G5, G23.
+func TestAPowerCutAtAnyStepLeavesAReplicaIntact(t *testing.T) {
+	fsys := memfs.New()
+	f := openAnchored(t, fsys, anchoredFiles)
+	var log history
+	var hardState HardState
+	for _, step := range []struct{ first, last, term uint64 }{
+		{1, 1, 1}, {2, 3, 1}, {4, 7, 1}, {6, 6, 2}, {5, 9, 3}, {10, 10, 3}, {9, 10, 4},
+	} {
+		var mu sync.Mutex
+		var cuts []*memfs.FS
+		fsys.Observe(func() {
+			mu.Lock()
+			defer mu.Unlock()
+			for seed := range uint64(4) {
+				cuts = append(cuts, fsys.PowerCut(float64(seed)/3, seed))
+			}
+			cuts = append(cuts, fsys.Restart())
+		})
+		next, voted := log.replace(step.first, step.last, step.term), HardState{Term: step.term, Vote: 2}
+		w := next.writeFrom(step.first)
+		w.HardState = &voted
+		mustSucceed(t, f.Write([]Write{w}))
+		fsys.Observe(nil)
+		for _, cut := range cuts {
+			for range 2 { // What a start has found must outlast a second power cut.
+				stored, found, standing := restart(t, cut)
+				if standing != voting.Intact || found.shared(log) < step.first-1 || stored.HardState.Term < hardState.Term {
+					t.Fatalf("between %v and %v, a start finds %v and %v, with the standing %d", log, next, found, stored.HardState, standing)
+				}
+				cut = cut.PowerCut(0, 0)
+				if again, _, _ := restart(t, cut.PowerCut(0, 0)); again.Anchor.End != stored.Anchor.End {
+					t.Fatalf("the anchor goes back from %v to %v", stored.Anchor.End, again.Anchor.End)
+				}
+			}
+		}
+		log, hardState = next, voted
+	}
+}
+
+// Guarantees: G4, G23.
+func TestADirectoryThatLosesOneWriteGetsItBackOrIsSuspect(t *testing.T) {
+	for entries, want := range map[uint64]voting.Standing{2: voting.Intact, 3: voting.Suspect} {
+		fsys := memfs.New()
+		f := openAnchored(t, fsys, anchoredFiles)
+		log := history{}.replace(1, 1+entries, 1)
+		voted := HardState{Term: 5, Vote: 2}
+		mustSucceed(t, f.Write([]Write{log[:1].writeFrom(1)}))
+		old := fsys.PowerCut(0, 0)
+		mustSucceed(t, f.Write([]Write{{Base: log.entryID(1), HardState: &voted}, log[:2].writeFrom(2), log.writeFrom(3)}))
+
+		newest := make([]byte, 2*slotBytes)
+		length, _ := f.anchor.file.ReadAt(newest, 0)
+		file, err := old.OpenFile(anchoredFiles.Anchor, os.O_WRONLY)
+		mustSucceed(t, err)
+		_, err = file.WriteAt(newest[:length], 0)
+		mustSucceed(t, errors.Join(err, file.Close()))
+		stored, found, standing := restart(t, old)
+		if standing != want || stored.HardState != voted || (standing == voting.Intact && len(found) != len(log)) {
+			t.Errorf("after %d entries, a start finds %v and %v, with the standing %d", entries, found, stored.HardState, standing)
+		}
+	}
+}
+
+// Guarantees: G23.
+func TestAnAnchorThatLosesEitherSlotKeepsItsMarkAndItsHolders(t *testing.T) {
+	for _, notes := range []Notes{{IsMarked: true}, {Holders: []protocol.Holder{{Name: "a", Incarnation: 1}}}} {
+		for _, offsets := range [][]int64{{0}, {slotBytes}, {0, slotBytes}} {
+			fsys := memfs.New()
+			f := openAnchored(t, fsys, anchoredFiles)
+			mustSucceed(t, f.Write([]Write{{}}))
+			mustSucceed(t, f.Write([]Write{{Notes: notes}}))
+			for _, offset := range offsets {
+				_, err := f.anchor.file.WriteAt([]byte("damage"), offset+slotHeaderBytes)
+				mustSucceed(t, err)
+			}
+			stored, _, _ := restart(t, fsys.Restart())
+			isKept := stored.Anchor.Notes.IsMarked == notes.IsMarked && len(stored.Anchor.Notes.Holders) == len(notes.Holders)
+			if isLost := len(offsets) == 2; stored.Anchor.IsLost != isLost || isKept == isLost {
+				t.Errorf("with damage at %v, the anchor has %+v", offsets, stored.Anchor)
+			}
+		}
+	}
+}
+
+func TestAnAnchorInsideTheDataDirectoryIsRefused(t *testing.T) {
+	_, _, err := OpenFiles(memfs.New(), dataDir, Options{LogBytes: 1 << 20, Anchor: dataDir + "/anchors/a"})
+	if err == nil || !strings.Contains(err.Error(), "--anchors") {
+		t.Errorf("the error is %v", err)
+	}
+}
+
+// A slowFS takes a time for each sync of a file.
+type slowFS struct {
+	disk.FS
+	delay *time.Duration
+}
+
+type slowFile struct {
+	disk.File
+	delay *time.Duration
+}
+
+func (f slowFS) OpenFile(path string, flags int) (disk.File, error) {
+	file, err := f.FS.OpenFile(path, flags)
+	return slowFile{file, f.delay}, err
+}
+
+func (f slowFile) Sync() error {
+	time.Sleep(*f.delay)
+	return f.File.Sync()
+}
+
+func TestOnASlowDiskAWriteWaitsForOneFsyncAndOnAQuickOneNoEntryIsWrittenTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := anchoredFiles
+		options.QuickWrite = time.Millisecond
+		var delay time.Duration
+		f := openAnchored(t, slowFS{memfs.New(), &delay}, options)
+		var log history
+		for _, delay = range []time.Duration{time.Millisecond / 4, 5 * time.Millisecond, time.Millisecond / 4} {
+			var took time.Duration
+			for range slowWritesInARow + 1 {
+				first, began := uint64(len(log))+1, time.Now()
+				log = log.replace(first, first+1, 1)
+				mustSucceed(t, f.Write([]Write{log.writeFrom(first)}))
+				took = time.Since(began)
+			}
+			isSlow, carries := delay > options.QuickWrite, len(f.anchor.last.Entries) > 0
+			if carries != isSlow || (isSlow && took != delay) {
+				t.Errorf("with fsyncs of %v, a write takes %v, and carrying is %t", delay, took, carries)
+			}
+		}
+	})
+}
