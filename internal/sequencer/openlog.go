@@ -23,8 +23,6 @@ const (
 	checkpointBytes = 112 << 20
 	// logMemoryDivisor gives the part of the log's size limit that is also kept in memory.
 	logMemoryDivisor = 12
-	// quickWrite is the log's storage.Options.QuickWrite.
-	quickWrite = 500 * time.Microsecond
 )
 
 // openLog returns a sequencer on a log's files. It leaves the event loop's state alone.
@@ -36,7 +34,7 @@ func (h *nodeHost) openLog(log epochs.Log) (*Sequencer, *storage.Files, error) {
 	s.keeper.Stopwatch = func() time.Duration { return time.Since(began) }
 	options := storage.Options{
 		Streams: admission.Streams, LogBytes: logBytes,
-		Anchor: raftlog.AnchorPath(h.Node, log.ID()), CarryBytes: storage.MaxCarryBytes, QuickWrite: quickWrite,
+		Anchor: raftlog.AnchorPath(h.Node, log.ID()), CarryBytes: storage.MaxCarryBytes,
 	}
 	files, stored, err := storage.OpenFiles(disk.OS, epochs.LogDir(h.DataDir, log.Era), options)
 	if err != nil {

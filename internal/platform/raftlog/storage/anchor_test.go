@@ -146,45 +146,32 @@ func TestAnAnchorInsideTheDataDirectoryIsRefused(t *testing.T) {
 	}
 }
 
-// A slowFS takes a time for each sync of a file.
-type slowFS struct {
-	disk.FS
-	delay *time.Duration
-}
+// A slowFS takes a second for each sync of a file.
+type slowFS struct{ disk.FS }
 
-type slowFile struct {
-	disk.File
-	delay *time.Duration
-}
+type slowFile struct{ disk.File }
 
 func (f slowFS) OpenFile(path string, flags int) (disk.File, error) {
 	file, err := f.FS.OpenFile(path, flags)
-	return slowFile{file, f.delay}, err
+	return slowFile{file}, err
 }
 
 func (f slowFile) Sync() error {
-	time.Sleep(*f.delay)
+	time.Sleep(time.Second)
 	return f.File.Sync()
 }
 
-func TestOnASlowDiskAWriteWaitsForOneFsyncAndOnAQuickOneNoEntryIsWrittenTwice(t *testing.T) {
+func TestAWriteWaitsForOneFsyncUnlessItIsTooLargeToCarry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		options := anchoredFiles
-		options.QuickWrite = time.Millisecond
-		var delay time.Duration
-		f := openAnchored(t, slowFS{memfs.New(), &delay}, options)
-		var log history
-		for _, delay = range []time.Duration{time.Millisecond / 4, 5 * time.Millisecond, time.Millisecond / 4} {
-			var took time.Duration
-			for range slowWritesInARow + 1 {
-				first, began := uint64(len(log))+1, time.Now()
-				log = log.replace(first, first+1, 1)
-				mustSucceed(t, f.Write([]Write{log.writeFrom(first)}))
-				took = time.Since(began)
-			}
-			isSlow, carries := delay > options.QuickWrite, len(f.anchor.last.Entries) > 0
-			if carries != isSlow || (isSlow && took != delay) {
-				t.Errorf("with fsyncs of %v, a write takes %v, and carrying is %t", delay, took, carries)
+		f := openAnchored(t, slowFS{memfs.New()}, anchoredFiles)
+		log := history{1}
+		mustSucceed(t, f.Write([]Write{log.writeFrom(1)}))
+		for entries, fsyncs := range map[uint64]time.Duration{2: 1, 3: 2} {
+			first, began := uint64(len(log))+1, time.Now()
+			log = log.replace(first, first+entries-1, 1)
+			mustSucceed(t, f.Write([]Write{log.writeFrom(first)}))
+			if took := time.Since(began); took != fsyncs*time.Second {
+				t.Errorf("with fsyncs of a second, %d entries take %v", entries, took)
 			}
 		}
 	})

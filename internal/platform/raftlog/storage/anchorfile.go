@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -28,9 +27,6 @@ const (
 	MaxCarryBytes = slotBytes - 64<<10
 )
 
-// slowWritesInARow tells a slow disk from one that is busy for a moment, which more bytes would only slow further.
-const slowWritesInARow = 32
-
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A slot is one write of an Anchor. The valid slot with the higher Serial counts, and an even Serial lies first.
@@ -45,9 +41,6 @@ type anchorFile struct {
 	file   disk.File
 	last   slot
 	buffer []byte
-	// slowWrites counts the writes since the last that took less than quickWrite.
-	slowWrites int
-	quickWrite time.Duration
 }
 
 // openAnchor opens or creates an anchor's file, and makes what it has read durable.
@@ -101,12 +94,7 @@ func (a *anchorFile) write(anchor Anchor) error {
 	for _, e := range anchor.Carried {
 		a.last.Entries = append(a.last.Entries, protocol.Entry{Term: e.GetTerm(), Data: e.Data})
 	}
-	began := time.Now()
-	err := a.store()
-	if a.slowWrites++; time.Since(began) < a.quickWrite {
-		a.slowWrites = 0
-	}
-	return err
+	return a.store()
 }
 
 // store makes the last slot durable.

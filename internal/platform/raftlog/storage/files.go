@@ -57,9 +57,6 @@ type Options struct {
 	// CarryBytes is the most that the anchor holds of a group of entries, up to MaxCarryBytes. Such a group is written twice,
 	// and its two fsyncs run side by side. For a larger group they run in series.
 	CarryBytes int
-	// QuickWrite is the duration below which a write of the anchor is cheaper to wait for than to write the entries twice. On
-	// such a disk the anchor carries only what fits in its first page. See journal/intact-majority.md.
-	QuickWrite time.Duration
 }
 
 // Files are a replica's log, hard state and checkpoints on a disk. Write runs on one goroutine, and Save, Receive and
@@ -147,7 +144,6 @@ func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stor
 		if f.anchor, err = openAnchor(fsys, options.Anchor, dir); err != nil {
 			return nil, stored, err
 		}
-		f.anchor.quickWrite = options.QuickWrite
 		stored.Anchor = new(f.anchor.last.Anchor)
 		if redo, err = stored.Anchor.Redo(stored); err != nil {
 			return nil, stored, err
@@ -290,11 +286,7 @@ func (f *Files) Write(writes []Write) error {
 	if f.anchor == nil {
 		return f.writeLog(writes)
 	}
-	carryBytes := f.options.CarryBytes
-	if f.options.QuickWrite > 0 && f.anchor.slowWrites < slowWritesInARow {
-		carryBytes = min(carryBytes, pageBytes*3/4)
-	}
-	plan := f.anchor.last.Anchor.Plan(writes, carryBytes)
+	plan := f.anchor.last.Anchor.Plan(writes, f.options.CarryBytes)
 	return f.anchor.follow(plan, func() error { return f.writeLog(writes) })
 }
 
