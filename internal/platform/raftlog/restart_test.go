@@ -199,9 +199,11 @@ func TestALeaderWhoseOnlyFollowerRestartsLetsItVoteAtOnce(t *testing.T) {
 	s.run(time.Second, nil)
 	s.cutPower(second)
 	s.start(second)
-	if !s.run(3*siteElection, func() bool { return second.trusted && s.leader() != nil }) {
+	term := leader.Term()
+	if !s.run(siteElection/2, func() bool { return !leader.LeadsIn(term) }) {
 		t.Fatalf("the leader has waited for its timeout: %+v", leader.Trust())
 	}
+	s.mustServe(leader, second)
 }
 
 // The others' votes elect it, and its own vote is never written.
@@ -401,5 +403,65 @@ func TestAReplicaThatReturnsAndKnowsAnotherHistoryObjects(t *testing.T) {
 	second.notes.KnownCommit = protocol.Basis{Index: known.Index, Term: known.Term + 1}
 	if !s.run(time.Second, func() bool { return leader.Trust().Objector == second.name }) {
 		t.Error("the leader does not notice")
+	}
+}
+
+// It may have forgotten a vote in a later term, so only a barrier makes its acknowledgements count.
+//
+// Guarantees: G23.
+func TestASuspectVoterGetsNoEntriesForItsVoteInAnElectionByIntactVoters(t *testing.T) {
+	s, leader, second, third := servingSite(t)
+	s.cutPower(s.machines...)
+	third.FS = memfs.New()
+	second.slowTicks = 6 // The suspect's vote comes first.
+	s.start(s.machines...)
+	third.stopping = true
+	terms := len(s.leaders)
+	s.run(10*time.Second, func() bool { return len(s.leaders) > terms })
+	if s.cutPower(second); !leader.LeadsIn(leader.Term()) {
+		s.start(second)
+		s.cutPower(leader)
+	}
+	s.mustStayDown()
+}
+
+// Both others have gone back with their anchors, to before their processes had heard of each other.
+//
+// Guarantees: G4, G35.
+func TestASuspectReplicaThatKnowsALaterCommitHoldsUpAnIntactMajority(t *testing.T) {
+	s, leader, second, third := servingSite(t)
+	s.cutPower(s.machines...)
+	s.start(s.machines...)
+	s.run(4*siteTick, nil)
+	old := []volume{leader.copy(), second.copy()}
+	s.mustServe(s.machines...)
+	s.cutPower(s.machines...)
+	leader.volume, second.volume, third.FS = old[0], old[1], memfs.New()
+	leader.acknowledged, second.acknowledged = 0, 0
+	s.start(s.machines...)
+	third.heard, third.holders = nil, voting.Holders{} // So it cannot disown them.
+	s.mustStayDown()
+}
+
+// Guarantees: G4.
+func TestAUnanimousWinnerAwaitsTheBarrierOfAVoterThatCannotTakeItsNameYet(t *testing.T) {
+	s := newSite(t, 1, 3)
+	late := s.machines[2]
+	late.stopping, late.notedAt = true, 1<<30
+	s.mustStayDown()
+	late.notedAt = 0
+	s.mustServe(s.machines...)
+}
+
+// An envelope for a peer that it has not heard may be the first of an old machine, which that peer would disown.
+func TestAReplicaOffersToTakeItsNameOnlyToAPeerThatItHasHeard(t *testing.T) {
+	s, _, second, _ := servingSite(t)
+	s.cutPower(second)
+	second.side = 1
+	s.start(second)
+	s.run(siteElection, nil)
+	var envelope protocol.Raft
+	if second.addHolders(second.peer(second.id%3+1), &envelope); !second.areNotesDurable() || envelope.Succeeds != succeedsNobody {
+		t.Errorf("it succeeds %d", envelope.Succeeds)
 	}
 }
