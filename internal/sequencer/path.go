@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/sequencer/answer"
@@ -133,10 +132,7 @@ func (s *Sequencer) entryDecided(at raftlog.EntryID, entry *admission.Entry) {
 // deliver sends the new legs that somebody awaits, and tells the gateways of those that have arrived. decidedBefore is
 // the index of the last entry that was decided before this Flush.
 func (s *Sequencer) deliver(decidedBefore uint64) {
-	if s.publisher.AwaitsLegs() {
-		s.streams.Hurry(protocol.AllChains)
-	}
-	s.streams.StreamUrgent(s.keeper.TakeChainsWithNewLegs())
+	s.streams.StreamUrgent(s.now, s.keeper.TakeChainsWithNewLegs(), s.publisher.AwaitsLegs())
 	if s.service != nil {
 		s.service.notifier.Flush(s.now)
 	}

@@ -18,6 +18,27 @@ type testReaders struct {
 func (r *replica) HasReaders() bool                 { return r.readers.exist }
 func (r *replica) Publish(released history.Release) { r.readers.next = released.Next }
 
+func TestForReadersLegsLeaveSoonAndAreAwaited(t *testing.T) {
+	c := newCluster(t)
+	c.follower().readers.exist = true
+	c.run(2 * timing.HeartbeatInterval)
+	c.runUntilPing()
+	const requests = 15
+	for range requests {
+		c.submitOn(0, c.frames)
+		c.step()
+	}
+	c.run(9 * clusterStep)
+	for _, o := range c.outputs {
+		if o.legs != nil && o.legs.IsUnawaited {
+			t.Error("the chain may put off its fsync")
+		}
+	}
+	if sent := c.legsSent(); sent < 3 || sent > 5 || c.heldLegs[0].Next != requests {
+		t.Errorf("before the next Ping, %d messages have brought the chain to %+v", sent, c.heldLegs)
+	}
+}
+
 // Guarantees: G53.
 func TestAPromiseIsShownOnlyOnceItsChainsHaveTheLegs(t *testing.T) {
 	c := newCluster(t)

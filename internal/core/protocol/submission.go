@@ -116,9 +116,6 @@ type Submit struct {
 // A ChainFilter is a set of chain IDs that may seem to have more members than it was given. The zero value is empty.
 type ChainFilter uint64
 
-// AllChains is the ChainFilter that has every chain.
-const AllChains = ^ChainFilter(0)
-
 // ChainFilterOf returns the filter that has one chain.
 func ChainFilterOf(chainID uint64) ChainFilter { return 1 << (chainID % 64) }
 
@@ -244,6 +241,6 @@ type SignedBatch struct {
 	Batch     promise.Batch     `pb:"1"`
 	Tree      []byte            `pb:"2"` // promise.Tree, flat; empty for the batch of an earlier frame
 	Signature promise.Signature `pb:"3"`
-	// Leaves has the hashes of the deferred promises, if Answer.OmitTrees has removed Tree.
+	// Leaves has the hashes of the deferred promises, if a leader of release 5 has omitted Tree.
 	Leaves []common.Hash `pb:"90"`
 }

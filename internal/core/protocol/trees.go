@@ -10,8 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A batch's tree is a third of an Answer, and most of one that comes in parts. Under heavy load the leader omits it, and
-// the gateway builds it again from the promises. That hashes them twice, but gateways can be added, and leaders cannot.
+// Under heavy load, a leader of release 5 omits each batch's tree, and the gateway builds it again from the promises.
 
 // FlattenTree returns a tree in the form of SignedBatch.Tree.
 func FlattenTree(tree promise.Tree) []byte {
@@ -20,22 +19,6 @@ func FlattenTree(tree promise.Tree) []byte {
 		flat = append(flat, tree[i][:]...)
 	}
 	return flat
-}
-
-// OmitTrees removes the trees, which a TreeBuilder can restore. It changes no memory that the answer shares with another.
-func (a *Answer) OmitTrees() {
-	a.Batches = slices.Clone(a.Batches)
-	for i := range a.Batches {
-		signed := &a.Batches[i]
-		if len(signed.Tree) > 0 && !a.Late {
-			for leaf, statement := range a.statementsOf(i) {
-				if statement == nil {
-					signed.Leaves = append(signed.Leaves, common.Hash(signed.Tree[leaf*common.HashLength:]))
-				}
-			}
-		}
-		signed.Tree = nil
-	}
 }
 
 // statementsOf returns the statements of one of the answer's batches in order, with nil for those that it lacks.
@@ -66,7 +49,7 @@ type TreeBuilder struct {
 	newerBytes   int
 }
 
-// Restore undoes OmitTrees. It must be given every answer. It reports false if the promises are not those that were
+// Restore adds the trees that an answer lacks. It must be given every answer. It reports false if the promises are not those that were
 // signed, or if an earlier part of the answer was lost.
 func (b *TreeBuilder) Restore(a *Answer) bool {
 	for i := range a.Batches {

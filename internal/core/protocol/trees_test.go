@@ -44,3 +44,19 @@ func TestAGatewayRestoresOmittedTreesOrDropsTheAnswer(t *testing.T) {
 		t.Error("a tree was built of promises that were not signed")
 	}
 }
+
+// OmitTrees removes the trees, as a leader of release 5 does.
+func (a *Answer) OmitTrees() {
+	a.Batches = slices.Clone(a.Batches)
+	for i := range a.Batches {
+		signed := &a.Batches[i]
+		if len(signed.Tree) > 0 && !a.Late {
+			for leaf, statement := range a.statementsOf(i) {
+				if statement == nil {
+					signed.Leaves = append(signed.Leaves, common.Hash(signed.Tree[leaf*common.HashLength:]))
+				}
+			}
+		}
+		signed.Tree = nil
+	}
+}

@@ -13,12 +13,15 @@ import (
 
 // New legs gather until the replica's next Ping, because a chain verifies and fsyncs many together far more cheaply, and
 // its fsyncs slow those of the log. They leave at once for an EVM chain, which executes each leg as it arrives, and for a
-// chain whose delivery somebody awaits.
+// chain whose delivery a client awaits. Readers of the stream of signed promises await all legs, all the time, so for
+// them legs still gather a little.
 
 const (
 	// LegsMessageBytes is the approximate limit on one message of legs. A chain that is behind gets one message in each
 	// call of Tick, so this size also sets the rate at which the chain catches up.
 	LegsMessageBytes = 512 << 10
+	// readerSpacing is the least time between two messages that a chain gets for the sake of readers.
+	readerSpacing = 5 * time.Millisecond
 	// maxNewLegMessages bounds what one Flush sends a chain. The bound covers all that the log can have had in flight.
 	maxNewLegMessages = 2 * load.MaxWindowBytes / LegsMessageBytes
 )
@@ -49,10 +52,13 @@ type Streams struct {
 	sendLegs func(node string, legs *protocol.Legs)
 	tag      func(promise.Sequence, protocol.Basis) []byte // makes protocol.Legs.VoucherTag
 
-	byChain [][]*nodeStream
-	byName  map[string]*nodeStream
-	leading bool
-	hurried protocol.ChainFilter // the chains whose delivery has been awaited since the last StreamUrgent
+	byChain          [][]*nodeStream
+	byName           map[string]*nodeStream
+	leading          bool
+	hurried          protocol.ChainFilter // the chains whose delivery has been awaited since the last StreamUrgent
+	gathering        admission.ChainSet   // the chains that may have unsent legs
+	hasReaders       bool
+	sentForReadersAt time.Time
 }
 
 // NewStreams returns streams that have no nodes yet. sendLegs must drop legs rather than wait for a chain.
@@ -127,12 +133,20 @@ func (ls *Streams) HandlePull(node *chains.Node, m *protocol.PullLegs) {
 // Hurry makes the next StreamUrgent send the legs of some chains.
 func (ls *Streams) Hurry(chains protocol.ChainFilter) { ls.hurried |= chains }
 
-// StreamUrgent sends the legs that must not gather. withNewLegs has the chains that have got some since the last call.
-func (ls *Streams) StreamUrgent(withNewLegs admission.ChainSet) {
-	known := ls.book.Genesis().Chains
+// StreamUrgent sends the legs that must gather no longer. withNewLegs has the chains that have got some since the last
+// call, and hasReaders is history.Publisher.AwaitsLegs.
+func (ls *Streams) StreamUrgent(now time.Time, withNewLegs admission.ChainSet, hasReaders bool) {
 	for chain := range withNewLegs.All {
-		if rules := &known[chain]; rules.IsEVM() || ls.hurried.MayHave(rules.ChainID) {
+		ls.gathering.Add(chain)
+	}
+	ls.hasReaders = hasReaders
+	known, isDueForReaders := ls.book.Genesis().Chains, hasReaders && now.Sub(ls.sentForReadersAt) >= readerSpacing
+	for chain := range ls.gathering.All {
+		if rules := &known[chain]; isDueForReaders || rules.IsEVM() || ls.hurried.MayHave(rules.ChainID) {
 			ls.streamNewLegs(chain)
+		}
+		if isDueForReaders {
+			ls.sentForReadersAt = now
 		}
 	}
 	ls.hurried = 0
@@ -146,6 +160,7 @@ func (ls *Streams) StreamGathered() {
 }
 
 func (ls *Streams) streamNewLegs(chain int) {
+	ls.gathering.Remove(chain)
 	for _, n := range ls.byChain[chain] {
 		if !n.stream.behind {
 			ls.streamLegs(chain, n, maxNewLegMessages)
@@ -176,7 +191,7 @@ func (ls *Streams) streamLegs(chain int, n *nodeStream, maxMessages int) {
 			return
 		}
 		legs.Leading = ls.leading
-		legs.IsUnawaited = !ls.hurried.MayHave(ls.book.Genesis().Chains[chain].ChainID)
+		legs.IsUnawaited = !ls.hasReaders && !ls.hurried.MayHave(ls.book.Genesis().Chains[chain].ChainID)
 		c.streamed = legs.End()
 		ls.sendLegs(n.node.Name(), legs)
 	}
