@@ -75,7 +75,7 @@ func TestALocalNetworkStartsAfterInterruptedChangesOfItsChains(t *testing.T) {
 	check(t, err)
 	t.Cleanup(func() { check(t, resumed.Stop()) })
 	changeChains()
-	succeeds(t, "send", "seventh", "ferrow", "--wait", "--dir", dir)
+	succeeds(t, "send", "seventh", "ferrow", "--wait-for", "delivered", "--wait", "--dir", dir)
 	fails(t, "there is no chain", "admin", "--dir", dir, "resume", "otterby")
 }
 

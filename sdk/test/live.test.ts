@@ -112,7 +112,7 @@ describe('against a network', { concurrency: 2 }, () => {
   test('a pipeline keeps its order, gets past a refusal, and shows in both subscriptions', async () => {
     const { keelhaul, account } = newClient({ gateways: ['http://127.0.0.1:0', gateway] })
     const send = (value: bigint) =>
-      keelhaul.send({ calls: ['brindle', 'tallis'].map((chain) => ({ chain, to: friend, value })) })
+      keelhaul.send({ calls: ['brindle', 'tallis'].map((chain) => ({ chain, to: friend, value })), waitFor: value % 2n ? 'delivered' : 'committed' })
     const receipts = await Promise.all(Array.from({ length: 20 }, (_, i) => send(BigInt(i))))
     await Promise.all([
       assert.rejects(send(parseEther('1000')), { reason: 'insufficient_funds' }),

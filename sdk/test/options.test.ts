@@ -42,7 +42,7 @@ const slots = network.chains.map(({ chainId }) => ({
 
 /** Returns a client of a gateway that answers requests with `answer`, and the copies that this gateway has got. */
 async function clientOf(t: TestContext, answer: () => unknown) {
-  const copies: { blocks?: { max: string }[]; expiresAtMs?: string }[] = []
+  const copies: { blocks?: { max: string }[]; expiresAtMs?: string; waitFor?: string }[] = []
   const url = await serveMethods(t, {
     keelhaul_network: () => network,
     keelhaul_slots: () => slots.map((s) => ({ ...s, closedUntilMs: s.closedUntilMs + 9000n * BigInt(copies.length) })),
@@ -107,6 +107,15 @@ test('retries keep their limits, and expiry is final', async (t) => {
   assert.deepEqual(copies, [first, first, first])
   assert.equal(first?.blocks?.length, 1)
   assert.ok(Number(first.blocks[0]?.max) <= 41 && Number(first.expiresAtMs) <= 701_000)
+})
+
+test('each call says for itself whether it waits for the delivery', async (t) => {
+  const { keelhaul, copies } = await clientOf(t, () => scripted(copies.length === 1 ? 'outcome_unknown' : 'block_full')())
+  await assert.rejects(keelhaul.promise({ txs, waitFor: 'delivered' }), { reason: 'outcome_unknown' })
+  assert.ok(copies.splice(0).every((copy) => copy.waitFor === 'delivered'))
+  await assert.rejects(keelhaul.promise({ txs }), { reason: 'outcome_unknown' })
+  assert.ok(copies.length > 0 && copies.every((copy) => copy.waitFor === undefined))
+  await assert.rejects(keelhaul.promise({ txs, waitFor: 'final' as 'delivered' }), { reason: 'malformed' })
 })
 
 test('expiry settles an earlier call only if that had the same options', async (t) => {
