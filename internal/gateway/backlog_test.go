@@ -42,7 +42,7 @@ type harness struct {
 // arbitrary incarnation.
 func newHarness() *harness {
 	h := &harness{gateway: newGateway(&node.Node{Net: &config.Network{Genesis: defaults}}), now: time.Unix(1e9, 0)}
-	h.Forwarder = forwarder.New[replyTarget](h, 77)
+	h.Forwarder = forwarder.New[*replyTarget](h, 77)
 	h.EagerFrames = 2
 	return h
 }
@@ -64,7 +64,7 @@ func (h *harness) offer(count int, kind uint64) (refused int) {
 		}
 		h.backlog.add(1)
 		h.Submit(h.now, data,
-			replyTarget{ctx: context.Background(), kind: protocol.KindNonce, units: 1, reply: func(any, error) {}})
+			&replyTarget{ctx: context.Background(), kind: protocol.KindNonce, units: 1, reply: func(any, error) {}})
 		h.Started(1)
 	}
 	return refused

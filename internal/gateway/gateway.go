@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,7 +28,7 @@ import (
 // backend of the wallet endpoints.
 type gateway struct {
 	// The Forwarder may be used only on the event loop.
-	*forwarder.Forwarder[replyTarget]
+	*forwarder.Forwarder[*replyTarget]
 	// submittedUnits counts all that the Forwarder has been given. It too belongs to the event loop.
 	submittedUnits int64
 
@@ -94,7 +95,7 @@ type replyTarget struct {
 
 func newGateway(n *node.Node) *gateway {
 	g := &gateway{
-		Forwarder:    forwarder.New[replyTarget](n.Transport, rand.Uint64()),
+		Forwarder:    forwarder.New[*replyTarget](n.Transport, rand.Uint64()),
 		node:         n,
 		metrics:      newMetrics(n),
 		chainsCheck:  &chainsCheck{network: n.Net},
@@ -107,6 +108,7 @@ func newGateway(n *node.Node) *gateway {
 	g.IsAbandoned = func(t *replyTarget) bool { return t.ctx.Err() != nil }
 	g.HintsOf = func(t *replyTarget) []byte { return t.hints }
 	g.AwaitedChains = func(t *replyTarget) protocol.ChainFilter { return t.request.AwaitedChains() }
+	g.SendNow = n.Transport.SendNow
 	g.recovery.onBatch = g.dispatchBatch
 	g.recovery.allowed = maxBacklog
 	g.recovery.freeWorkers = recoveryWorkers()
@@ -159,8 +161,9 @@ func (g *gateway) Flush(now time.Time) {
 			chargeRefusal(&results[i])
 		}
 		for group := range slices.Chunk(results, repliesPerGoroutine) {
-			go g.sendReplies(now, group)
+			go g.sendReplies(now, newReplyGroup(group))
 		}
+		g.Reuse(results)
 	}
 	leader, _ := g.Leader()
 	g.hasLeader.Store(leader != "")
@@ -170,21 +173,36 @@ func (g *gateway) Flush(now time.Time) {
 
 // chargeSender charges a new promise to its sender's rate limit. Anyone can send a request again, so a repeat must not
 // use up the sender's rate.
-func (g *gateway) chargeSender(now time.Time, r *forwarder.Result[replyTarget]) {
+func (g *gateway) chargeSender(now time.Time, r *forwarder.Result[*replyTarget]) {
 	if len(r.Outcome.Statement) > 0 && !r.Outcome.IsRepeat {
 		g.senderLimits.Charge(now, r.Tag.sender)
 	}
 }
 
+// A replyGroup holds the results that one goroutine replies to.
+type replyGroup struct {
+	results []forwarder.Result[*replyTarget]
+	reader  outcomeReader
+}
+
+var replyGroups = sync.Pool{New: func() any { return new(replyGroup) }}
+
+func newReplyGroup(results []forwarder.Result[*replyTarget]) *replyGroup {
+	group := replyGroups.Get().(*replyGroup)
+	group.results = append(group.results[:0], results...)
+	return group
+}
+
 // sendReplies builds the reply for each result, and passes the reply to the client's connection.
-func (g *gateway) sendReplies(answered time.Time, results []forwarder.Result[replyTarget]) {
-	reader := outcomeReaders.Get().(*outcomeReader)
-	defer outcomeReaders.Put(reader)
+func (g *gateway) sendReplies(answered time.Time, group *replyGroup) {
+	reader, results := &group.reader, group.results
+	defer replyGroups.Put(group)
+	defer clear(results)
 	reader.genesis, reader.batch = g.node.Net.Current(), nil
 	heard := g.lastHeartbeat.Load()
 	reader.needsUpgrade = heard != nil && heard.NeedsUpgrade
 	for i := range results {
-		target := &results[i].Tag
+		target := results[i].Tag
 		result, err := reader.replyTo(&results[i])
 		if target.kind != protocol.KindPromise {
 			target.reply(result, err)

@@ -77,7 +77,7 @@ func (g *gateway) Started(units int64) { g.backlog.remove(units) }
 func (g *gateway) RefusedUnparsed() { g.metrics.count(refusal.Overloaded) }
 
 // release takes the requests that have ended out of the backlog.
-func (g *gateway) release(now time.Time, results []forwarder.Result[replyTarget]) {
+func (g *gateway) release(now time.Time, results []forwarder.Result[*replyTarget]) {
 	var ended int64
 	for i := range results {
 		ended += results[i].Tag.units

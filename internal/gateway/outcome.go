@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -39,11 +38,9 @@ type outcomeReader struct {
 	needsUpgrade bool
 }
 
-var outcomeReaders = sync.Pool{New: func() any { return new(outcomeReader) }}
-
 // replyTo returns the result and the error with which to answer a request that has ended. A payment that is already
 // known has both, and so has the nonce of a sender that is recovering.
-func (r *outcomeReader) replyTo(ended *forwarder.Result[replyTarget]) (any, error) {
+func (r *outcomeReader) replyTo(ended *forwarder.Result[*replyTarget]) (any, error) {
 	kind := ended.Tag.kind
 	if ended.Tag.unlessRepeat != nil {
 		kind = protocol.KindReceipt
@@ -72,7 +69,7 @@ func (g *gateway) finish(target *replyTarget, o *protocol.Outcome, result any, e
 			NeverPromised: o.NeverPromised,
 		}
 		if refused.NeedsCheck() {
-			go g.finishOnceChecked(*target, refused)
+			go g.finishOnceChecked(target, refused)
 			return
 		}
 	}
@@ -80,7 +77,7 @@ func (g *gateway) finish(target *replyTarget, o *protocol.Outcome, result any, e
 	target.reply(result, err)
 }
 
-func (g *gateway) finishOnceChecked(target replyTarget, refused *resolver.Refusal) {
+func (g *gateway) finishOnceChecked(target *replyTarget, refused *resolver.Refusal) {
 	timeout := statusTimeout
 	// A wallet asks no other gateway, and does not ask again. And no other gateway would learn a nonce sooner.
 	if target.isPayment || refused.Nonces == protocol.NoncesUnsettled && errors.Is(refused.Err, refusal.NonceTooLow) {

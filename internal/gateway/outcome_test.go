@@ -38,7 +38,8 @@ func TestARepeatCostsItsSenderNothingAtAGatewayThatHasSeenNoPromise(t *testing.T
 	h := newHarness()
 	h.senderLimits = ratelimit.NewSenders(1)
 	now := time.Now()
-	h.chargeSender(now, &forwarder.Result[replyTarget]{
+	h.chargeSender(now, &forwarder.Result[*replyTarget]{
+		Tag:     new(replyTarget),
 		Outcome: protocol.Outcome{IsRepeat: true, Number: 5, Statement: []byte{1}},
 	})
 	if !h.senderLimits.Allow(now, common.Address{}) {

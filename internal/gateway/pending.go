@@ -105,7 +105,7 @@ func (g *gateway) submitBatch(batch []*pendingRequest) {
 		if p.err != nil {
 			g.backlog.remove(p.units)
 		} else {
-			g.Submit(p.arrived, p.data, p.replyTarget)
+			g.Submit(p.arrived, p.data, &p.replyTarget)
 		}
 	}
 }

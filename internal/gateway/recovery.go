@@ -292,19 +292,11 @@ func recoverSenders(batch []*pendingRequest) {
 	}
 }
 
-// encodeRequests sets data in each request that has not failed. The encodings lie side by side in one buffer, so that the
-// Forwarder can send them without a copy.
+// encodeRequests sets data in each request that has not failed.
 func encodeRequests(batch []*pendingRequest) {
-	size := 0
-	for _, p := range batch {
-		size += p.size
-	}
-	buffer := make([]byte, 0, size)
 	for _, p := range batch {
 		if p.err == nil {
-			start := len(buffer)
-			buffer = protocol.AppendRequest(buffer, p.request)
-			p.data = buffer[start:]
+			p.data = protocol.AppendRequest(slices.Grow(p.data[:0], p.size), p.request)
 		}
 	}
 }

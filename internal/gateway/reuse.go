@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxReusedBytes is the most memory for transactions that a reusedCall keeps.
+	// maxReusedBytes is the most memory for transactions that a reusedCall keeps. It keeps as much for their encoding.
 	maxReusedBytes = 16 << 10
 	// maxReusingBacklog is the backlog up to which calls reuse memory. The backlog counts only what a request needs, and
 	// what it reuses may be more.
@@ -45,7 +45,7 @@ func (c *reusedCall) Release() {
 		return
 	}
 	clear(c.request.Txs)
-	c.pending = pendingRequest{replyTarget: replyTarget{hints: c.pending.hints[:0]}}
+	c.pending = pendingRequest{replyTarget: replyTarget{hints: c.pending.hints[:0]}, data: c.pending.data[:0]}
 	c.request, c.raw = protocol.Request{Txs: c.request.Txs[:0]}, c.raw[:0]
 	reusedCalls.Put(c)
 }

@@ -10,7 +10,7 @@ import (
 // pays refusalSurcharge times its units more.
 const largeUnits, refusalSurcharge = 8, 4
 
-func chargeRefusal(r *forwarder.Result[replyTarget]) {
+func chargeRefusal(r *forwarder.Result[*replyTarget]) {
 	switch r.Outcome.Refusal {
 	case refusal.None, refusal.OutcomeUnknown, refusal.Unavailable, refusal.Overloaded, refusal.ChainLagging,
 		refusal.SenderRecovering, refusal.AccountLimit, refusal.Pruned: // The client is not the cause.

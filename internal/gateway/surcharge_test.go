@@ -25,8 +25,8 @@ func TestALargeRequestThatTheBookRefusesCostsItsClientMore(t *testing.T) {
 		hasRateLeft := make(chan bool, 1)
 		server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			refuse := func(units int64) {
-				target := replyTarget{ctx: r.Context(), units: units}
-				chargeRefusal(&forwarder.Result[replyTarget]{Tag: target, Outcome: protocol.Outcome{Refusal: reason}})
+				target := &replyTarget{ctx: r.Context(), units: units}
+				chargeRefusal(&forwarder.Result[*replyTarget]{Tag: target, Outcome: protocol.Outcome{Refusal: reason}})
 			}
 			for range 4 { // These fit in one burst, like the requests behind an underpriced one.
 				refuse(120)

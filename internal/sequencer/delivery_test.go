@@ -37,7 +37,7 @@ func newTestGateway(c *cluster) *testGateway {
 	g := &testGateway{cluster: c, signer: answer.Signer{Domain: c.network.Genesis.Domain(), Key: key}}
 	g.forwarder = forwarder.New[string](g, 1)
 	g.awaited = map[string]protocol.ChainFilter{}
-	g.forwarder.AwaitedChains = func(name *string) protocol.ChainFilter { return g.awaited[*name] }
+	g.forwarder.AwaitedChains = func(name string) protocol.ChainFilter { return g.awaited[name] }
 	c.onDelivered = func(from string, m *protocol.Delivered) { g.forwarder.Receive(g.now, from, m) }
 	g.hearLeader()
 	return g

@@ -41,7 +41,7 @@ func (d *deliveries) covers(p *promise.Promise) bool {
 // awaitedChains returns protocol.Submit.AwaitedChains.
 func (f *Forwarder[T]) awaitedChains(requests []request[T]) (chains protocol.ChainFilter) {
 	for i := 0; i < len(requests) && f.AwaitedChains != nil; i++ {
-		chains |= f.AwaitedChains(&requests[i].tag)
+		chains |= f.AwaitedChains(requests[i].tag)
 	}
 	return chains
 }

@@ -41,13 +41,18 @@ type Forwarder[T any] struct {
 	EagerFrames int
 	// IsAbandoned, if set, reports whether a request's client has gone. Such a request ends instead of being sent,
 	// because its client may have been refused at another gateway since.
-	IsAbandoned func(tag *T) bool
+	IsAbandoned func(tag T) bool
 	// HintsOf, if set, returns a request's part of protocol.Submit.Hints.
-	HintsOf func(tag *T) []byte
+	HintsOf func(tag T) []byte
 	// AwaitedChains, if set, returns protocol.Request.AwaitedChains.
-	AwaitedChains func(tag *T) protocol.ChainFilter
+	AwaitedChains func(tag T) protocol.ChainFilter
+	// SendNow, if set, is offered each frame before the sender is. If it reports true, it has sent the frame and kept nothing
+	// of it, so the next frame takes its memory.
+	SendNow func(to string, frame any) bool
 
 	sender protocol.Sender
+	// spareRequests and spareHints are the memory of the last frame, if SendNow has taken that.
+	spareRequests, spareHints []byte
 	// incarnation distinguishes this start of the gateway from earlier ones, whose answers must be ignored.
 	incarnation uint64
 
@@ -189,6 +194,14 @@ func (f *Forwarder[T]) Receive(now time.Time, from string, message any) {
 		if from == f.leader {
 			f.loseLeader()
 		}
+	}
+}
+
+// Reuse gives back what Flush has returned, for later Results.
+func (f *Forwarder[T]) Reuse(results []Result[T]) {
+	if f.results == nil && cap(results) <= 2*protocol.MaxFrameRequests {
+		clear(results)
+		f.results = results[:0]
 	}
 }
 

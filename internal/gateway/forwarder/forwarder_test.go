@@ -659,7 +659,7 @@ func TestNothingIsSentForAClientThatHasGone(t *testing.T) {
 	h.take()
 	h.receive("a", &protocol.Disconnected{})
 	h.submit(2, 0)
-	h.IsAbandoned = func(tag *uint64) bool { return *tag < 2 }
+	h.IsAbandoned = func(tag uint64) bool { return tag < 2 }
 	h.receive("b", forwardertest.LeaderHeartbeat(2))
 	h.receive("b", forwardertest.Answer(expectSizes(t, h.take(), 1)[0]))
 	if h.results[0].Refusal != refusal.OutcomeUnknown || h.results[1].Refusal != refusal.Unavailable ||

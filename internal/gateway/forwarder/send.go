@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -32,6 +33,9 @@ func (f *Forwarder[T]) Flush(now time.Time) (results []Result[T]) {
 			break
 		}
 		f.sendFrame(now, count)
+	}
+	if len(f.results) == 0 {
+		return nil
 	}
 	results = f.results
 	f.results = nil
@@ -86,7 +90,7 @@ func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
 		if len(f.toResend) == 0 {
 			queue, ifAbandoned = &f.unsent, refusal.Unavailable
 		}
-		if f.IsAbandoned != nil && f.IsAbandoned(&(*queue)[0].tag) {
+		if f.IsAbandoned != nil && f.IsAbandoned((*queue)[0].tag) {
 			f.finish(pop(queue), protocol.Outcome{Refusal: ifAbandoned}, nil)
 			continue
 		}
@@ -98,17 +102,22 @@ func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
 	if len(requests) == 0 {
 		return
 	}
-	data := joinData(requests, bytes)
 	if len(f.inFlight) == 0 {
 		f.resendTimerStart = now
 	}
 	frame := sentFrame[T]{number: f.nextFrame, sent: now, size: len(requests), requests: requests}
 	frame.units, frame.unitsAhead = units, f.unitsInFlight()
 	f.inFlight = append(f.inFlight, frame)
-	f.sender.Send(f.leader, &protocol.Submit{
-		Incarnation: f.incarnation, Session: f.session, Frame: f.nextFrame, Epoch: f.epoch, Requests: data,
+	submit := &protocol.Submit{
+		Incarnation: f.incarnation, Session: f.session, Frame: f.nextFrame, Epoch: f.epoch, Requests: f.joinData(requests, bytes),
 		Hints: f.joinHints(requests), GivenUpAtMs: f.givenUpAtMs(&frame), AwaitedChains: f.awaitedChains(requests),
-	})
+	}
+	f.spareRequests, f.spareHints = nil, nil
+	if f.SendNow != nil && f.SendNow(f.leader, submit) {
+		f.spareRequests, f.spareHints = submit.Requests[:0], submit.Hints[:0]
+	} else {
+		f.sender.Send(f.leader, submit)
+	}
 	f.nextFrame++
 }
 
@@ -134,33 +143,18 @@ func (f *Forwarder[T]) joinHints(requests []request[T]) (hints []byte) {
 	}
 	bytes := 0
 	for i := range requests {
-		bytes += len(f.HintsOf(&requests[i].tag))
+		bytes += len(f.HintsOf(requests[i].tag))
 	}
-	hints = make([]byte, 0, bytes)
+	hints = slices.Grow(f.spareHints, bytes)
 	for i := range requests {
-		hints = append(hints, f.HintsOf(&requests[i].tag)...)
+		hints = append(hints, f.HintsOf(requests[i].tag)...)
 	}
 	return hints
 }
 
-// joinData returns the encodings of requests in one slice, whose length is bytes. If the encodings already lie side by
-// side in memory, as they do for requests whose senders the gateway recovered together, they are not copied.
-func joinData[T any](requests []request[T], bytes int) []byte {
-	if first := requests[0].data; cap(first) >= bytes {
-		rest := first[:bytes]
-		for i := 0; len(rest) > 0; i++ {
-			next := requests[i].data
-			isAdjacent := len(next) > 0 && &next[0] == &rest[0]
-			if !isAdjacent {
-				break
-			}
-			rest = rest[len(next):]
-		}
-		if len(rest) == 0 {
-			return first[:bytes:bytes]
-		}
-	}
-	data := make([]byte, 0, bytes)
+// joinData returns the encodings of requests in one slice, whose length is bytes.
+func (f *Forwarder[T]) joinData(requests []request[T], bytes int) []byte {
+	data := slices.Grow(f.spareRequests, bytes)
 	for i := range requests {
 		data = append(data, requests[i].data...)
 	}

@@ -20,7 +20,7 @@ type resourceProfile struct {
 }
 
 var resourceProfiles = map[config.Role]resourceProfile{
-	config.Gateway:    {coreWeight: 5, heap: heap.Settings{GarbageBytes: 160 << 20, HugePageBytes: 1 << 30}, isHot: true},
+	config.Gateway:    {coreWeight: 5, heap: heap.Settings{GarbageBytes: 80 << 20, HugePageBytes: 1 << 30}, isHot: true},
 	config.Sequencer:  {coreWeight: 4, heap: heap.Settings{GarbageBytes: 128 << 20, HugePageBytes: 2 << 30}, isHot: true},
 	config.ChainRole:  {coreWeight: 3, heap: heap.Settings{GarbageBytes: 32 << 20, HugePageBytes: 256 << 20}, isHot: true},
 	config.Settlement: {coreWeight: 2, heap: backgroundHeap},

@@ -69,6 +69,13 @@ func (t *Transport) Send(to string, message any) {
 	}
 }
 
+// SendNow is Send if the message need not be queued, and reports whether that was so. It keeps nothing of the message, so
+// the caller may reuse that.
+func (t *Transport) SendNow(to string, message any) bool {
+	l := t.openLink(to)
+	return l != nil && l.writeIfFree(message)
+}
+
 // Post is Send for an event loop that has no time to spare. It always leaves encoding and writing to the link's
 // goroutine, which takes all waiting messages in one system call.
 func (t *Transport) Post(to string, message any) {

@@ -55,7 +55,7 @@ type attempt struct {
 	held *promise.Receipt // held is the receipt that the client already had when it made the call, or nil.
 }
 
-func (a *attempt) awaitedChains() protocol.ChainFilter {
+func (a attempt) awaitedChains() protocol.ChainFilter {
 	if a.ask != protocol.KindPromise {
 		return 0
 	}

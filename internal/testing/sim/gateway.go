@@ -20,7 +20,7 @@ type gatewayNode struct {
 
 func (g *gatewayNode) startCore() shell.Actor {
 	g.Forwarder = forwarder.New[attempt](g.node, g.random.Uint64())
-	g.AwaitedChains = (*attempt).awaitedChains
+	g.AwaitedChains = attempt.awaitedChains
 	return g
 }
 
