@@ -30,7 +30,7 @@ const checkpointEvery = 15
 // holds about two seconds of promises, so it adds a fifth to the bytes written.
 const (
 	blocksBeforeWrite, promisesBeforeWrite = 2, 40_000
-	blocksBetween, promisesBetween         = 4, 360_000
+	blocksBetween, promisesBetween         = 8, 360_000
 )
 
 // A checkpointer saves a Store's state, and prunes the blocks that the saved state does not need.
