@@ -44,7 +44,7 @@ func (g *gateway) serveDownloads(mux *http.ServeMux) {
 		json.NewEncoder(w).Encode(g.presentChains(r.Context()).Registry())
 	})
 	relay := &downloadRelay{network: network, failedAt: map[string]time.Time{}}
-	for _, path := range []string{api.InheritancePath, api.RecordPath, api.StoredRecordPath} {
+	for _, path := range []string{api.InheritancePath, api.RecordPath, api.StoredRecordPath, api.RootsPath} {
 		mux.HandleFunc("GET "+path, func(w http.ResponseWriter, r *http.Request) {
 			relay.serve(w, r, network.CurrentTopology().Names(config.Settlement), path)
 		})

@@ -47,8 +47,23 @@ func (t *Tree) Add(b *Block, before []Reach, keepFor uint64) *TreePlace {
 	for _, peak := range t.Peaks[:merged] {
 		t.Former = append(t.Former, FormerPeak{peak, b.Number})
 	}
-	t.Peaks = append([]common.Hash{place.node(merged)}, t.Peaks[merged:]...)
+	t.Peaks = place.peaksAfter()
 	return place
+}
+
+func (p *TreePlace) peaksAfter() []common.Hash {
+	merged := bits.TrailingZeros64(p.Index + 1)
+	return append([]common.Hash{p.node(merged)}, p.Peaks[merged:]...)
+}
+
+// Next returns the place of the next block, which has that root. The place lacks Before.
+func (p *TreePlace) Next(root common.Hash) *TreePlace {
+	return &TreePlace{Index: p.Index + 1, Root: root, Peaks: p.peaksAfter()}
+}
+
+// EndsTreeAbove reports whether p is the last block of a complete tree that has an earlier place.
+func (p *TreePlace) EndsTreeAbove(earlier *TreePlace) bool {
+	return p.Index-earlier.Index < 1<<bits.TrailingZeros64(p.Index+1)
 }
 
 // node returns the top of the complete tree of 2^level blocks that ends with the place's block.

@@ -10,6 +10,8 @@ const (
 	RecordPath      = "/record/v1"
 	// StoredRecordPath gives blocks as they are stored, for the repair of an oracle's holes.
 	StoredRecordPath = RecordPath + "/stored"
+	// RootsPath gives the roots of blocks, also of pruned ones, with which an archive bridges its gaps.
+	RootsPath = RecordPath + "/roots"
 
 	// A gateway serves these below /chain/NAME, and passes them on to the chain's node.
 	BlocksPath = "/blocks/v1"

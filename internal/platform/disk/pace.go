@@ -10,7 +10,7 @@ const (
 	pieceInterval = 2 * time.Millisecond
 
 	// defaultSpread is how long a log takes for the pieces that no Sync waits for. It is about the time between two
-	// batches of a chain's feed.
+	// batches of a chain's feed. See journal/the-disk-behind-the-receipt.md.
 	defaultSpread = 80 * time.Millisecond
 
 	// slowPiece is the duration above which a piece shows that the device is busy. It is several times what a piece

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/store"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -17,7 +18,7 @@ func (s *Store) Excerpt(subject record.Subject, height uint64) (*record.Excerpt,
 	if err != nil {
 		return nil, err
 	}
-	place, err := s.treePlace(number)
+	place, err := s.TreePlace(number)
 	if err != nil {
 		return nil, err
 	}
@@ -26,11 +27,16 @@ func (s *Store) Excerpt(subject record.Subject, height uint64) (*record.Excerpt,
 		return nil, err
 	}
 	excerpt := b.Excerpt(place.Before, subject)
+	if hole, isHole := s.holeAround(number + 1); excerpt == nil && subject.Statement && isHole {
+		s.mu.RLock()
+		defer s.mu.RUnlock()
+		return nil, s.errHole(hole.First, hole.Last) // The search cannot tell the hole from the block before it.
+	}
 	if excerpt == nil || number > height {
 		return nil, errNoExcerpt
 	}
 	path, err := place.Path(height-number, func(distance uint64) (*record.TreePlace, error) {
-		later, err := s.treePlace(number + distance)
+		later, err := s.placeOnPath(number + distance)
 		if err == nil && later.Index != place.Index+distance {
 			err = errNoExcerpt
 		}
@@ -40,7 +46,8 @@ func (s *Store) Excerpt(subject record.Subject, height uint64) (*record.Excerpt,
 	return excerpt, err
 }
 
-func (s *Store) treePlace(number uint64) (*record.TreePlace, error) {
+// TreePlace returns a block's place in the record's tree.
+func (s *Store) TreePlace(number uint64) (*record.TreePlace, error) {
 	verdicts, _, err := s.BlockVerdicts(number)
 	if err != nil {
 		return nil, err
@@ -61,7 +68,7 @@ func (s *Store) blockOf(subject record.Subject, height uint64) (uint64, error) {
 	for high := height; low < high; {
 		middle := high - (high-low)/2
 		isPassed, err := s.wasPassedBefore(middle, subject)
-		if hole, isHole := errors.AsType[*HoleError](err); isHole && hole.Last < high {
+		if hole, isHole := s.holeAround(middle); err != nil && isHole && hole.Last < high {
 			middle = hole.Last + 1
 			if isPassed, err = s.wasPassedBefore(middle, subject); isPassed {
 				middle = max(low+1, hole.First)
@@ -79,9 +86,19 @@ func (s *Store) blockOf(subject record.Subject, height uint64) (uint64, error) {
 	return low, nil
 }
 
+// holeAround returns the whole of the hole in which a block lies.
+func (s *Store) holeAround(number uint64) (hole store.Span, isHole bool) {
+	for _, hole := range s.Holes() {
+		if hole.First <= number && number <= hole.Last {
+			return hole, true
+		}
+	}
+	return hole, false
+}
+
 // wasPassedBefore reports whether the statements before a block are known to have passed a subject's position.
 func (s *Store) wasPassedBefore(number uint64, subject record.Subject) (bool, error) {
-	place, err := s.treePlace(number)
+	place, err := s.TreePlace(number)
 	if errors.Is(err, refusal.Pruned) {
 		return false, nil
 	} else if err != nil {

@@ -2,7 +2,7 @@
 // reached at its end. It implements rules.History.
 //
 // store.go adds and prunes blocks, and index.go has their form on the disk. lookup.go reads. holes.go has the blocks
-// that are missing or damaged, and their repair.
+// that are missing or damaged, and their repair. excerpts.go shows parts of old blocks, and bridges.go lets it cross holes.
 //
 // Invariants:
 //   - A block is stored only if it fits the hashes of its neighbors, and is never replaced by another.
@@ -39,6 +39,8 @@ type Store struct {
 	Confirm func(context.Context, *record.Block, *record.BlockVerdicts) error
 
 	log *store.Log
+	// bridges has some places within holes, by block number, and bridged has the store.Span of each such hole.
+	bridges, bridged sync.Map
 
 	mu          sync.RWMutex
 	first, last uint64                         // the range of the retained blocks, holes included

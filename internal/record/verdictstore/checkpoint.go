@@ -37,6 +37,7 @@ const (
 type checkpointer struct {
 	files  *store.Checkpoints
 	blocks *recordstore.Store
+	roots  *rootFiles
 
 	maxBytes int64
 	// maxAge is counted in blocks, which come no faster than the genesis says. Their times rest on one leader's clock.
@@ -65,6 +66,7 @@ func openCheckpointer(network *config.Network, name, dir string, blocks *records
 	c := &checkpointer{
 		files:    files,
 		blocks:   blocks,
+		roots:    &rootFiles{filepath.Join(dir, rootsDir), keepsAll},
 		maxBytes: network.Tuning.RetainMiB << 20,
 		maxAge:   uint64(network.Tuning.RetainFor.Milliseconds() / network.Genesis.SettlementBlockMs),
 	}
@@ -118,7 +120,7 @@ func (c *checkpointer) takeIfDue(state *rules.State) error {
 	go func() {
 		var err error
 		if previous != nil {
-			err = saveCheckpoint(c.files, c.blocks, savedAt, previous()...)
+			err = c.save(savedAt, previous()...)
 		}
 		if err == nil {
 			err = c.blocks.Prune(keep, c.maxBytes, c.maxAge)
@@ -144,7 +146,15 @@ func (c *checkpointer) startFrom(savedAt uint64) { c.unsaved, c.takenAt, c.saved
 // replace saves a peer's checkpoint in the place of the Store's own.
 func (c *checkpointer) replace(height uint64, checkpoint []byte) error {
 	c.startFrom(height)
-	return saveCheckpoint(c.files, c.blocks, height, checkpoint)
+	return c.save(height, checkpoint)
+}
+
+// save writes a checkpoint, and before it the roots of the blocks since the last.
+func (c *checkpointer) save(height uint64, checkpoint ...[]byte) error {
+	if err := c.roots.copyFrom(c.blocks, store.Span{First: c.files.At() + 1, Last: height}); err != nil {
+		return err
+	}
+	return saveCheckpoint(c.files, c.blocks, height, checkpoint...)
 }
 
 // shrink frees the space of the blocks that RetainMiB does not allow and the saved checkpoint does not need. It is for

@@ -33,3 +33,7 @@ func (s *Store) DelayNextSave() (release func()) {
 	s.checkpoints.unsaved = func() [][]byte { <-released; return encode() }
 	return func() { close(released) }
 }
+
+func WriteRoots(dir string, keepsAll bool, first uint64, roots []byte) error {
+	return (&rootFiles{dir, keepsAll}).write(first, roots)
+}

@@ -53,15 +53,20 @@ func (s *Store) ServeRecord(mux *http.ServeMux, network *config.Network, isReady
 		serveBlocks(w, r, func(w io.Writer) error { return s.WriteStream(w, from, isReady()) })
 	})
 	mux.HandleFunc("GET "+opinionPath, s.serveOpinions(isReady))
-	mux.HandleFunc("GET "+storedPath, func(w http.ResponseWriter, r *http.Request) {
+	mux.HandleFunc("GET "+storedPath, serveSpan(s.blocks.Send))
+	mux.HandleFunc("GET "+api.RootsPath, serveSpan(s.sendRoots))
+}
+
+func serveSpan(send func(io.Writer, store.Span) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
 		first, firstErr := strconv.ParseUint(r.URL.Query().Get("first"), 10, 64)
 		last, lastErr := strconv.ParseUint(r.URL.Query().Get("last"), 10, 64)
 		if firstErr != nil || lastErr != nil {
 			http.Error(w, "set first and last to the numbers of settlement blocks, in decimal", http.StatusBadRequest)
 			return
 		}
-		serveBlocks(w, r, func(w io.Writer) error { return s.blocks.Send(w, store.Span{First: first, Last: last}) })
-	})
+		serveBlocks(w, r, func(w io.Writer) error { return send(w, store.Span{First: first, Last: last}) })
+	}
 }
 
 func serveBlocks(w http.ResponseWriter, r *http.Request, write func(io.Writer) error) {

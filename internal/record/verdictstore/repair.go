@@ -77,6 +77,9 @@ func (s *Store) KeepRepairing(ctx context.Context, peers func() []store.Peer) er
 				continue
 			}
 			s.blocks.NoteDenied(store.Denied(ctx, holes, peers()))
+			if err := s.bridge(ctx, holes); err != nil {
+				return s.fatal(err)
+			}
 		}
 		select {
 		case <-time.After(repairInterval):

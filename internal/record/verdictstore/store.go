@@ -5,6 +5,7 @@
 //   - store.go: the Store and its phases. It applies blocks.
 //   - checkpoint.go: when the state is saved, and the blocks behind it pruned.
 //   - repair.go: how a Store fills its holes, and regains its state.
+//   - roots.go and bridges.go: how the excerpts of old blocks cross a hole that stays.
 //   - stream.go and http.go: the record stream, through which one Store catches up with another.
 //   - read.go: lookups that need both the state and the blocks.
 //   - offline.go: directories that no Store has open. migrate.go removes what only the first release needed.
@@ -83,7 +84,8 @@ type Store struct {
 	log         *slog.Logger
 	blocks      *recordstore.Store
 	jury        *jury
-	checkpoints *checkpointer // Only the writer uses it.
+	rootSources func() []rootSource
+	checkpoints *checkpointer // Only the writer uses it, apart from its roots.
 
 	// mu guards state. It is held from the moment a block is applied until that block can be read, and never
 	// during a write to the disk.
@@ -125,6 +127,7 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 		return nil, fmt.Errorf("%s: %w", dir, ErrFork)
 	}
 	s = &Store{genesis: network.Genesis, learnChains: network.LearnChains, dir: dir, log: log}
+	s.rootSources = func() []rootSource { return nil }
 	s.head.Store(headOf(rules.NewState(s.genesis)))
 	if _, err := readCheckpoint(disk.OS, s.genesis, dir); err != nil { // Nothing is changed before both parts are understood.
 		return nil, err

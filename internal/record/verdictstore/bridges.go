@@ -1,0 +1,83 @@
+package verdictstore
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/store"
+)
+
+// rootsTimeout is how long a node waits for one file of roots.
+const rootsTimeout = 30 * time.Second
+
+// A rootSource returns the roots of firstFileOf a span.
+type rootSource func(context.Context, store.Span) ([]byte, error)
+
+// rootsOfMembers returns a rootSource for each member but the named node.
+func rootsOfMembers(network *config.Network, name string) (sources []rootSource) {
+	for _, member := range network.CurrentTopology().Names(config.Settlement) {
+		if member == name {
+			continue
+		}
+		sources = append(sources, func(ctx context.Context, span store.Span) ([]byte, error) {
+			ctx, cancel := context.WithTimeout(ctx, rootsTimeout)
+			defer cancel()
+			roots := make([]byte, (firstFileOf(span).Last+1-span.First)*rootBytes)
+			query := fmt.Sprintf("%s?first=%d&last=%d", api.RootsPath, span.First, span.Last)
+			return roots, get(ctx, network, member, query, func(in *bufio.Reader) error {
+				_, err := io.ReadFull(in, roots)
+				return err
+			})
+		})
+	}
+	return sources
+}
+
+// sendRoots serves api.RootsPath.
+func (s *Store) sendRoots(w io.Writer, span store.Span) error {
+	if span.Last < span.First {
+		return nil
+	}
+	roots, err := s.checkpoints.roots.read(span)
+	if err == nil {
+		_, err = w.Write(roots)
+	}
+	return err
+}
+
+// bridge lets the excerpts of earlier blocks cross the holes, with the roots on this disk or else with a member's. An error
+// is that of the disk.
+func (s *Store) bridge(ctx context.Context, holes []store.Span) error {
+	own := func(_ context.Context, span store.Span) ([]byte, error) { return s.checkpoints.roots.read(span) }
+	for _, hole := range holes {
+		if !s.blocks.NeedsBridge(hole) || hole.Last-hole.First > keptRoots || s.blocks.Bridge(hole, allRoots(ctx, own, hole)) {
+			continue
+		}
+		for _, source := range s.rootSources() {
+			if roots := allRoots(ctx, source, hole); s.blocks.Bridge(hole, roots) {
+				if err := s.checkpoints.roots.write(hole.First, roots); err != nil {
+					return err
+				}
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// allRoots returns the roots of a span, or nil if the source fails.
+func allRoots(ctx context.Context, source rootSource, span store.Span) (roots []byte) {
+	for ; span.First <= span.Last; span.First = firstFileOf(span).Last + 1 {
+		part, err := source(ctx, span)
+		if err != nil {
+			return nil
+		}
+		roots = append(roots, part...)
+	}
+	return roots
+}
