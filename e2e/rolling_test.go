@@ -58,6 +58,7 @@ func TestTheReleaseBeforeIsUpgradedWithNoStop(t *testing.T) {
 	}
 	refusedNothing(t, old.withoutClosedBlocks(s.auditUnharmed()))
 	old.stop("quay")
+	check(t, os.RemoveAll(old.node("quay").DataDir)) // Release 5 refuses a disk with compressed blocks.
 	old.launch(old.binary, "quay")
 	harness.Eventually(t, "status names a chain that has gone back", func() error {
 		output, _ := command(t, harness.Binary, "status", "--dir", old.dir).CombinedOutput() // It fails if there is a problem.

@@ -52,7 +52,7 @@ func (o *Overview) CheckIsUpgraded() error {
 	return nil
 }
 
-// checkChainsReleases reports a chain's node that has gone back to a program without the cashbook. Nothing on its disk stops that.
+// checkChainsReleases reports a chain's node that has gone back to a program without the cashbook. An empty disk does not stop that.
 func (o *Overview) checkChainsReleases() {
 	for _, n := range o.Nodes {
 		if n.Role == config.ChainRole && n.State != Down && n.Release < genesis.Release6 && o.Release >= genesis.Release6 {
