@@ -167,6 +167,10 @@ A few terms recur:
   log-has-the-disk.md replaced much of this.
 - [reuse.md](reuse.md): Logs recycle their pruned files, which makes an fsync quicker. The gain in tail latency did not
   repeat.
+- [the-disk-behind-the-receipt.md](the-disk-behind-the-receipt.md): The scrubbers' readahead was the disk's largest burst. Background
+  pieces are written at random moments.
+- [bytes-behind-the-receipt.md](bytes-behind-the-receipt.md): Every byte that the nodes write. Blocks are compressed, and checkpoints rarer.
+- [cost-behind-the-receipt.md](cost-behind-the-receipt.md): The time and memory of chains, members and oracles. Balances stay sorted.
 - [log-has-the-disk.md](log-has-the-disk.md): Background writers back off when the disk is slow, and settlement writes
   its data once. holes.md removed the hard links that did so.
 - [soak.md](soak.md): Long runs missed 15 ms mostly because the virtual machines slowed down. Old segments now leave the

@@ -1040,7 +1040,7 @@ The command removes the last three from a bug that is no longer open.
 | 2461 | [A split is paid although release 5 has paid its promise](2461-split-paid-after-a-forgotten-claim.md) | fixed |
 | 2462 | [After an override, a team can stage splits that its surety does not repay](2462-staged-splits-after-an-override.md) | fixed |
 | 2463 | [`lost` says that every copy is damaged, while an oracle serves the block](2463-lost-although-an-oracle-has-it.md) | fixed |
-| 2464 | [A gap in an archive ends late claims for earlier blocks that it has](2464-a-gap-ends-earlier-late-claims.md) | open |
+| 2464 | [A gap in an archive ends late claims for earlier blocks that it has](2464-a-gap-ends-earlier-late-claims.md) | fixed |
 | 2700 | [Tests gave other processes ports that anyone could take](2700-a-test-gave-away-a-port.md) | fixed |
 
 <!-- end of generated -->
