@@ -100,12 +100,14 @@ func TestAPendingStateStaysAsItWas(t *testing.T) {
 	want(t, "the count", r.stored(contract), common.Hash{31: 2})
 }
 
-func TestThereIsNoPendingStateWithoutItsParent(t *testing.T) {
+func TestThereIsNoPendingStateWithoutItsBlocksAndTheirParent(t *testing.T) {
 	r := newRig(t)
 	_, err := r.pendingState()
 	want(t, "the error before any feed", err, errNotFed)
 	r.feed(r.block(1))
-	want(t, "the error of the feed", r.Feed(&engineapi.Feed{Parent: common.Hash{1}}, nil), nil)
+	want(t, "the error without blocks", r.tryFeed(), errNotFed)
+	feed := &engineapi.Feed{Parent: common.Hash{1}, Blocks: []engineapi.OpenBlock{{Block: r.block(1)}}}
+	want(t, "the error of the feed", r.Feed(feed, nil), nil)
 	want(t, "whether Await fails", r.Await(engineapi.None{}, nil) != nil, true)
 }
 

@@ -74,6 +74,9 @@ var errOutdated = errors.New("the node has sealed another block")
 
 // follow runs all legs of a plan that have yet to run, and returns the state after them.
 func (x *executor) follow(ctx context.Context, p *plan) (*view, error) {
+	if len(p.blocks) == 0 {
+		return nil, errNotFed
+	}
 	hasMoved := x.sealed == nil || x.sealed.header().Hash() != p.parent
 	if hasMoved {
 		if err := x.moveTo(p.parent); err != nil {

@@ -30,6 +30,18 @@ import (
 type library struct {
 	node *node.Node
 	eth  *eth.Ethereum
+	// portClosed is closed once the node has stopped to serve.
+	portClosed stopSignal
+}
+
+// A stopSignal is a service of a node that does nothing but say when it is stopped.
+type stopSignal chan struct{}
+
+func (stopSignal) Start() error { return nil }
+
+func (s stopSignal) Stop() error {
+	close(s)
+	return nil
 }
 
 // openLibrary opens the database in the working directory, and locks it.
@@ -61,7 +73,9 @@ func openLibrary(genesis *core.Genesis, listen netip.AddrPort) (*library, error)
 		return nil, errors.Join(err, stack.Close())
 	}
 	backend.SetSynced() // Otherwise the Engine API would not go back to an earlier block.
-	return &library{stack, backend}, nil
+	l := &library{stack, backend, make(stopSignal)}
+	stack.RegisterLifecycle(l.portClosed) // The last service is stopped first, right after the servers.
+	return l, nil
 }
 
 // removeLeftovers removes what the library writes without an fsync, and makes anew only if it is missing: a secret that is
@@ -94,9 +108,15 @@ func (l *library) serve(engine *execution.Engine) error {
 	return l.eth.TxPool().Close()
 }
 
-// close saves what spares the next start some work. The process must then exit, since the library's own way to stop would
-// wait for ever for the pool.
-func (l *library) close() error {
+// stopServing closes the port, by which the chain's node tells a restart from a hang. The library's own way to stop goes no further than
+// that, since it then waits for ever for the pool.
+func (l *library) stopServing() {
+	go l.node.Close()
+	<-l.portClosed
+}
+
+// save writes what spares the next start some work. The process must then exit.
+func (l *library) save() error {
 	l.eth.BlockChain().Stop()
 	return l.eth.ChainDb().SyncKeyValue()
 }

@@ -63,7 +63,7 @@ func run(ctx context.Context, dir string, listen netip.AddrPort) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, l.close()) }()
+	defer func() { err = errors.Join(err, l.save()) }()
 
 	engine := execution.New(l.eth.BlockChain(), l.eth.ChainDb())
 	defer engine.Start()()
@@ -76,6 +76,7 @@ func run(ctx context.Context, dir string, listen netip.AddrPort) (err error) {
 		return err
 	}
 	<-ctx.Done()
+	l.stopServing()
 	return nil
 }
 

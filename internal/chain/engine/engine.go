@@ -35,7 +35,8 @@ type Outlook struct {
 	// Parent is the hash of the last sealed block. Blocks follow it without a gap, up to that of Cursor.
 	Parent common.Hash
 	Cursor protocol.Cursor
-	// Blocks has the legs so far, and a forecast of those fields of each header that a leg can see.
+	// Blocks has the legs so far, and a forecast of those fields of each header that a leg can see. It is empty if they
+	// are too many, and the engine then has no state at "pending".
 	Blocks []Order
 	// Certain is how many of the first blocks have the right forecast for all that their legs can see, but for a parent's hash.
 	Certain int

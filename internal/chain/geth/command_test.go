@@ -36,6 +36,15 @@ func TestGethStartsInADirectoryWithADollarInItsPath(t *testing.T) {
 	}
 }
 
+func TestTheEngineStopsWhenItIsAskedTo(t *testing.T) {
+	dir := t.TempDir()
+	for range 2 {
+		if started := startIn(t, dir); started.Stop() != nil || started.Log.Len() > 0 {
+			t.Errorf("it has failed, with this log:\n%s", started.Log)
+		}
+	}
+}
+
 func TestACallThatRevertsWritesNothingToTheLog(t *testing.T) {
 	started := startIn(t, t.TempDir())
 	const revert = "0x60006000fd"

@@ -50,7 +50,8 @@ type Engine struct {
 	MaxHistoryBytes int64
 
 	feeder feeder
-	seals  link // is apart from the feeder's, so that no leg waits behind a whole block
+	// These are apart from the feeder's link, so that no leg waits behind a whole block, or behind clients' reads.
+	seals, reads link
 
 	wanted   atomic.Pointer[engine.Order]
 	wake     chan struct{} // tells run that wanted has changed
@@ -131,6 +132,7 @@ func (e *Engine) lastFailure() error { return *cmp.Or(e.failure.Load(), new(erro
 func (e *Engine) Run(ctx context.Context) {
 	var others sync.WaitGroup
 	defer e.seals.close()
+	defer e.reads.close()
 	defer e.feeder.link.close()
 	defer others.Wait()
 	others.Go(func() { e.feed(ctx) })

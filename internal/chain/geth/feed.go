@@ -153,7 +153,7 @@ func (e *Engine) AwaitPending(ctx context.Context, cursor protocol.Cursor) error
 	if err := e.feeder.awaitFed(ctx, cursor); err != nil {
 		return err
 	}
-	err := e.feeder.link.call(ctx, e.Client, engineapi.MethodAwait, engineapi.None{}, new(engineapi.None))
+	err := e.reads.call(ctx, e.Client, engineapi.MethodAwait, engineapi.None{}, new(engineapi.None))
 	if err != nil {
 		e.feeder.nudge() // The engine may have restarted, or caught up, since the last feed.
 	}
@@ -163,7 +163,7 @@ func (e *Engine) AwaitPending(ctx context.Context, cursor protocol.Cursor) error
 // Results returns what the engine knows of some legs, once it knows the result of any, or after engineapi.ResultsWait.
 func (e *Engine) Results(ctx context.Context, legs []promise.Leg) ([]api.EarlyResult, error) {
 	results := new([]api.EarlyResult)
-	if err := e.feeder.link.call(ctx, e.Client, engineapi.MethodResults, legs, results); err != nil {
+	if err := e.reads.call(ctx, e.Client, engineapi.MethodResults, legs, results); err != nil {
 		return nil, err
 	}
 	return *results, nil

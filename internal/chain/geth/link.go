@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net/rpc"
 	"sync"
+	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 )
@@ -15,7 +16,14 @@ import (
 type link struct {
 	mu      sync.Mutex
 	current *rpc.Client
+	// open counts the calls that have no answer yet, also those whose caller has left.
+	open atomic.Int64
 }
+
+// maxOpenCalls bounds link.open, which grows while the engine is paused.
+const maxOpenCalls = 4096
+
+var errTooManyCalls = errors.New("the engine has too many calls to answer")
 
 // connect returns the link's connection, which always leads to the same process.
 func (l *link) connect(ctx context.Context, c Client) (*rpc.Client, error) {
@@ -61,8 +69,15 @@ func (l *link) call(ctx context.Context, c Client, method string, args, result a
 }
 
 func (l *link) callOn(ctx context.Context, connection *rpc.Client, method string, args, result any) error {
+	if l.open.Add(1) > maxOpenCalls {
+		l.open.Add(-1)
+		return errTooManyCalls
+	}
 	done := make(chan error, 1)
-	go func() { done <- connection.Call(method, args, result) }() // Even its sending waits while the engine is paused.
+	go func() { // Even the sending waits while the engine is paused.
+		defer l.open.Add(-1)
+		done <- connection.Call(method, args, result)
+	}()
 	select {
 	case <-ctx.Done():
 		return ctx.Err()

@@ -7,6 +7,9 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// maxOpenBlocks bounds an outlook. Promises reach under half as far ahead, so a node with more is catching up.
+const maxOpenBlocks = 64
+
 // noPayments are those of a block that pays nothing, on a chain whose payments have begun.
 var noPayments = new(payments.Payments).Encode()
 
@@ -19,6 +22,9 @@ func (c *Chain) Outlook() *engine.Outlook {
 	}
 	head, isBooked := s.Head(), c.readCashbook()
 	o := &engine.Outlook{Parent: head.Hash, Cursor: s.Cursor(), Certain: c.countCertainBlocks(isBooked)}
+	if o.Cursor.Block > head.Header.Number+maxOpenBlocks {
+		return o
+	}
 	for number := head.Header.Number + 1; number <= o.Cursor.Block; number++ {
 		b := s.unsealedBlock(number)
 		h := protocol.Header{Number: number, DelayMs: s.Rules().DelayMs(number)}

@@ -8,6 +8,7 @@ import (
 	. "github.com/keelhaul/keelhaul/internal/chain/chaintest"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func TestAnOutlookVouchesOnlyForPaymentsThatAreAnnouncedAndBooked(t *testing.T) {
@@ -27,4 +28,12 @@ func TestAnOutlookVouchesOnlyForPaymentsThatAreAnnouncedAndBooked(t *testing.T) 
 	r.Run(Slot + Tick)
 	Want(t, "the sealed payments", r.state.Block(1).Header.Payments, foreseen)
 	Want(t, "the certain blocks while block 2 is not announced", r.Outlook().Certain, 1)
+}
+
+func TestANodeThatIsFarBehindHasAnEmptyOutlook(t *testing.T) {
+	r := newPayingRig(t)
+	for closed, blocks := range map[promise.BlockNumber]int{maxOpenBlocks - 1: maxOpenBlocks, 50_000: 0} {
+		r.state.closed = closed
+		Want(t, "the blocks", len(r.Outlook().Blocks), blocks)
+	}
 }

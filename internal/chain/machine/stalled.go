@@ -3,6 +3,7 @@ package machine
 import (
 	"errors"
 	"io"
+	"slices"
 	"syscall"
 	"time"
 
@@ -22,7 +23,8 @@ type engineOutage struct {
 }
 
 func (o *engineOutage) note(now time.Time, err error) {
-	isClosed := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
+	closings := []error{syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE, io.EOF, io.ErrUnexpectedEOF}
+	isClosed := slices.ContainsFunc(closings, func(closing error) bool { return errors.Is(err, closing) })
 	if err == nil {
 		*o = engineOutage{hasWorked: true}
 	} else if isClosed && o.hasWorked {

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"context"
+	"io"
 	"syscall"
 	"testing"
 	"time"
@@ -32,6 +33,8 @@ func TestRequestsAreHeldWhileGethRestartsAndRefusedIfItHangsOrStaysDown(t *testi
 		{0, syscall.ECONNREFUSED, protocol.Leaving, false},
 		{farewellTime, syscall.ECONNREFUSED, protocol.Leaving, true},
 		{engineRestartLimit, syscall.ECONNREFUSED, protocol.Staying, true},
+		{0, nil, protocol.Staying, false},
+		{0, io.ErrUnexpectedEOF, protocol.Leaving, false}, // It was killed during a seal.
 		{0, nil, protocol.Staying, false},
 		{0, context.DeadlineExceeded, protocol.Staying, true},
 	} {

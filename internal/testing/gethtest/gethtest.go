@@ -3,12 +3,14 @@ package gethtest
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -49,6 +51,8 @@ type Geth struct {
 	geth.Client
 	// Kill ends the process as a crash would.
 	Kill func()
+	// Stop asks it to end, and returns how it has.
+	Stop func() error
 	// Log has what it has logged. Read it only after Kill.
 	Log *bytes.Buffer
 }
@@ -88,6 +92,7 @@ func start(t testing.TB, name, dir string, g *genesis.Genesis, chain int) *Geth 
 		_, _ = command.Process.Kill(), command.Wait() // The process ends either way.
 		release()
 	})}
+	started.Stop = func() error { return errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait()) }
 	t.Cleanup(started.Kill)
 	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(20 * time.Millisecond) {
 		if _, err = started.BlockAt(t.Context(), "latest"); err == nil {
