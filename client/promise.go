@@ -224,12 +224,18 @@ func promiseParam(txs []*types.Transaction, o *Options) (any, error) {
 // computes the ID. For one transaction with the zero salt, as a wallet sends it, the receipt is that of the
 // transaction's newest promise, which may have replaced a broken one.
 func (c *Client) GetReceipt(ctx context.Context, requestID common.Hash) (*promise.Receipt, error) {
+	receipt, _, err := c.getReceipt(ctx, requestID)
+	return receipt, err
+}
+
+// getReceipt is GetReceipt with further parameters, and also returns the gateway's whole answer.
+func (c *Client) getReceipt(ctx context.Context, requestID common.Hash, more ...any) (receipt *promise.Receipt, answer json.RawMessage, _ error) {
 	if err := c.refreshNetworkIfStale(ctx); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var receipt *promise.Receipt
 	check := c.receiptChecker(ctx)
 	accept := func(text json.RawMessage) error {
+		answer = text
 		if err := json.Unmarshal(text, &receipt); err != nil || receipt == nil {
 			return err
 		}
@@ -242,10 +248,10 @@ func (c *Client) GetReceipt(ctx context.Context, requestID common.Hash) (*promis
 		return check(receipt, func(n *Network) error { return n.checkFound(receipt, arrived) })
 	}
 	m := method{name: "keelhaul_getReceipt", ifUnanswered: ErrUnavailable, limits: []limit{requestLimit}}
-	if err := c.gateways.callOne(ctx, m, accept, requestID, "latest"); err != nil {
-		return nil, err
+	if err := c.gateways.callOne(ctx, m, accept, append([]any{requestID, "latest"}, more...)...); err != nil {
+		return nil, nil, err
 	}
-	return receipt, nil
+	return receipt, answer, nil
 }
 
 // Verify checks that a receipt binds the operator, by the signers that the gateways list now, and that its deadline is

@@ -42,6 +42,16 @@ func (f *Future) Results() []*Result {
 	return f.results
 }
 
+// GetResults is GetReceipt, and also returns what Future.Results would. Use it for a result that was not known in time, and for a
+// wallet's plain transaction.
+func (c *Client) GetResults(ctx context.Context, requestID common.Hash) (*promise.Receipt, []*Result, error) {
+	receipt, answer, err := c.getReceipt(ctx, requestID, true)
+	if receipt == nil {
+		return nil, nil, err
+	}
+	return receipt, readResults(answer, len(receipt.Promise.Legs)), nil
+}
+
 // readResults returns the results that have come with a receipt. One that cannot be read is nil, since the receipt stands without it.
 func readResults(text json.RawMessage, legs int) []*Result {
 	var answer struct{ Results []json.RawMessage }

@@ -40,8 +40,9 @@ type sendCmd struct {
 
 	Out    string `type:"path" placeholder:"FILE" help:"Also save the receipt in this file."`
 	OutTxs string `type:"path" xor:"out-txs" placeholder:"FILE" help:"Before sending, save the signed transactions in this file, for the --tx of cancel and replace."`
+	Result bool   `xor:"result" help:"Also print what each leg has done on an EVM chain, without waiting for its block."`
 	Wait   bool   `xor:"wait" help:"Wait for the verdict too."`
-	JSON   bool   `xor:"wait" help:"Print the receipt as JSON, which verify, verdict and claim read."`
+	JSON   bool   `xor:"wait,result" help:"Print the receipt as JSON, which verify, verdict and claim read."`
 	nodeFlags
 }
 
@@ -61,8 +62,8 @@ func (c *sendCmd) checkFlags() error {
 	switch {
 	case len(c.Tx) > 0 && len(c.Chains) > 0:
 		return errors.New("a signed transaction names its own chain; give either chains or --tx")
-	case c.Quote && (c.Wait || c.Out != "" || c.OutTxs != "" || len(c.Block) > 0):
-		return errors.New("--quote prices the open blocks and sends nothing, so leave out --block, --out, --out-txs and --wait")
+	case c.Quote && (c.Wait || c.Result || c.Out != "" || c.OutTxs != "" || len(c.Block) > 0):
+		return errors.New("--quote prices the open blocks and sends nothing, so leave out --block, --out, --out-txs, --result and --wait")
 	}
 	return c.check()
 }
@@ -142,6 +143,9 @@ func (c *sendCmd) report(ctx context.Context, gateways *client.Client, receipt *
 	}
 	fmt.Printf("Promise %d is signed, and its receipt is verified.\n", receipt.Promise.Sequence)
 	describe(gateways.Network(), receipt)
+	if c.Result {
+		printResults(ctx, gateways, receipt)
+	}
 	if !c.Wait {
 		return err
 	}

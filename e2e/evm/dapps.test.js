@@ -19,7 +19,7 @@ import {
 import { generatePrivateKey, mnemonicToAccount, privateKeyToAccount } from 'viem/accounts'
 import { compile } from '../../contracts/test/compile.js'
 
-const { keelhaulActions, serializeReceipt } = await import(process.env.SDK)
+const { keelhaulActions, requestId, serializeReceipt } = await import(process.env.SDK)
 const tokenPath = 'internal/testing/bench/load/token/Token'
 const { Token, Meter } = compile(`../../${tokenPath}.sol`, './Meter.sol')
 const mnemonic = 'test test test test test test test test test test test junk'
@@ -162,6 +162,13 @@ describe('an EVM chain', { concurrency: true }, () => {
     for (const [i, leg] of promise.legs.entries())
       assert.equal((await client.waitForTransactionReceipt({ hash: leg.txHash })).gasUsed, results[i].gasUsed)
     assert.equal((await client.keelhaul.send({ calls: [transfer(1n)] })).results, undefined)
+    let found
+    while (!found?.results[0]) {
+      const hash = await token.write.transfer([friend, 1n])
+      found = await client.keelhaul.getReceipt({ requestId: requestId([hash]), result: true })
+    }
+    assert.equal(found.results[0].logs[0].transactionHash, found.promise.legs[0].txHash)
+    assert.equal(await client.keelhaul.getReceipt({ requestId: requestId([]), result: true }), null)
     await assert.rejects(client.keelhaul.send({ calls: [transfer(1n)], result: 1 }), { reason: 'malformed' })
   })
 

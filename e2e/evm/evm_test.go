@@ -72,6 +72,13 @@ func theCommandsNameALegThatReverts(t *testing.T, network *harness.Network) {
 	if shown := run(t, harness.Binary, "lookup", hash, "--url", network.Gateway(0)); !strings.Contains(shown, " has reverted or") {
 		t.Errorf("lookup printed: %s", shown)
 	}
+	harness.Eventually(t, "send prints an early result", func() error { // A busy machine may have none in time.
+		sent := run(t, harness.Binary, "send", "quay", "--url", network.Gateway(0), "--key", tenthKey, "--to", precompile, "--result")
+		if !strings.Contains(sent, `has failed with "out of gas", after 21000 gas`) {
+			return errors.New(sent)
+		}
+		return nil
+	})
 }
 
 func quayURL(network *harness.Network) string { return network.Gateway(0) + "/chain/quay" }

@@ -49,9 +49,9 @@ func (g *gateway) server() *jsonrpc.Server {
 		Methods: methods,
 		Polls:   map[string]time.Duration{"keelhaul_getVerdict": verdictPollWait},
 		Ordered: map[string]jsonrpc.Ordered{
-			"keelhaul_promise":    g.countRefusals(g.withResults(g.promiseMethod)),
+			"keelhaul_promise":    g.countRefusals(g.withResults(g.promiseMethod, promiseOption)),
 			"eth_sendBundle":      g.countRefusals(g.sendBundle),
-			"keelhaul_getReceipt": g.receiptMethod,
+			"keelhaul_getReceipt": g.withResults(g.receiptMethod, receiptOption),
 			"keelhaul_quote":      g.quoteMethod,
 		},
 		LoadShedder: g,
@@ -80,5 +80,5 @@ func (g *gateway) receiptMethod(ctx context.Context, params []*fastjson.Value) (
 			return g.forward(ctx, &protocol.Request{Kind: protocol.KindReceipt, ID: id, AnySalt: latest}), nil
 		}
 	}
-	return nil, refusal.Malformed.Because(`the method takes a request id, 32 bytes of 0x-hex, and optionally "latest"`)
+	return nil, refusal.Malformed.Because(`the method takes a request id, 32 bytes of 0x-hex, and optionally "latest", and true for the results`)
 }

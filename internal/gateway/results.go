@@ -16,14 +16,30 @@ import (
 // the gateway.
 const resultOption = "result"
 
-// withResults wraps keelhaul_promise, and adds the member "results" to a receipt that has been asked for with them. The promise is made
-// as any other, and only that one answer waits.
-func (g *gateway) withResults(method jsonrpc.Ordered) jsonrpc.Ordered {
+// promiseOption and receiptOption return the option among the parameters of keelhaul_promise and of keelhaul_getReceipt, or nil,
+// and the parameters that the method itself takes.
+func promiseOption(params []*fastjson.Value) (option *fastjson.Value, rest []*fastjson.Value) {
+	if len(params) != 1 {
+		return nil, params
+	}
+	return params[0].Get(resultOption), params
+}
+
+func receiptOption(params []*fastjson.Value) (option *fastjson.Value, rest []*fastjson.Value) {
+	switch {
+	case len(params) != 3:
+		return nil, params
+	case isNull(params[1]):
+		return params[2], params[:1]
+	}
+	return params[2], params[:2]
+}
+
+// withResults wraps a method that returns a receipt, and adds the member "results" if its call asks for that. A promise is made as
+// any other, and only that one answer waits.
+func (g *gateway) withResults(method jsonrpc.Ordered, findOption func([]*fastjson.Value) (*fastjson.Value, []*fastjson.Value)) jsonrpc.Ordered {
 	return func(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
-		var option *fastjson.Value
-		if len(params) == 1 {
-			option = params[0].Get(resultOption)
-		}
+		option, params := findOption(params)
 		if option == nil || isNull(option) || option.Type() == fastjson.TypeFalse {
 			return method(ctx, params)
 		}

@@ -20,7 +20,7 @@ import { type Replacement, Replacer, watchOf } from './replace.js'
 import type { NewReceipt } from './results.js'
 import { type SequencedFilter, sequenced } from './sequenced.js'
 import { EndpointPool } from './endpoint-pool.js'
-import { type Request, refuseUnknown } from './options.js'
+import { cloneOptions, type Request, refuseUnknown } from './options.js'
 
 /**
  * How many batches of requests a client works on at once. A slice of computing for each takes well under the time for
@@ -116,8 +116,11 @@ export type KeelhaulActions = {
   getFates(parameters: { txs: readonly Hex[] }): Promise<Fate[]>
   /** Returns the blocks and prices of the request that `send` would make. It ignores limits on blocks or time. */
   quote(parameters: SendOptions & { calls: readonly Call[] }): Promise<Quote>
-  /** Returns the receipt of a recent request, such as a wallet's plain transaction. `requestId` computes the ID. */
-  getReceipt(parameters: { requestId: Hash }): Promise<Receipt | null>
+  /**
+   * Returns the receipt of a recent request, such as a wallet's plain transaction. `requestId` computes the ID. `result` is the
+   * option of `promise`.
+   */
+  getReceipt(parameters: { requestId: Hash; result?: boolean }): Promise<NewReceipt | null>
   /** Returns the present status of a promise, without waiting for it to be judged. */
   getVerdict(parameters: { receipt: Receipt }): Promise<Verdict>
   /**
@@ -223,7 +226,10 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
         return watch.all.map(({ fate }) => fate)
       }, ['txs']),
       quote: withReason((parameters) => turns.take(prepareQuote(pool, gateways, parameters))),
-      getReceipt: withReason(({ requestId }) => turns.take(() => gateways.receipt(requestId)), ['requestId']),
+      getReceipt: withReason(
+        ({ requestId, result }) => turns.take(() => gateways.receipt(requestId, cloneOptions({ result }).result)),
+        ['requestId', 'result'],
+      ),
       getVerdict: withReason(({ receipt }) => record.verdict(receipt), ['receipt']),
       waitForVerdict: withReason((p) => record.waitForVerdict(p.receipt, p.signal), ['receipt', 'signal']),
       claim: withReason(({ receipt }) => record.claim(receipt), ['receipt']),

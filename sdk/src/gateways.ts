@@ -199,7 +199,7 @@ export class Gateways {
     return this.turns.standAside(() => this.lookupTurns.take(() => this.turns.take(work)))
   }
 
-  async receipt(requestId: Hash): Promise<Receipt | null> {
+  async receipt(requestId: Hash, withResults = false): Promise<NewReceipt | null> {
     await this.network()
     const check = this.checker()
     const accept = async (found: Wire<Receipt> | null, answeredMs: number) => {
@@ -211,9 +211,9 @@ export class Gateways {
       if (![receipt.promise.requestId, plainId].includes(requestId.toLowerCase() as Hash))
         throw new InvalidReceiptError('request', 'it answers another request', receipt)
       await check((network) => checkFoundReceipt(network, receipt, answeredMs))
-      return receipt
+      return withResults ? { ...receipt, results: parseResults(receipt, found) } : receipt
     }
-    return this.pool.call({ name: 'keelhaul_getReceipt' }, accept, requestId, 'latest')
+    return this.pool.call({ name: 'keelhaul_getReceipt' }, accept, requestId, 'latest', ...(withResults ? [true] : []))
   }
 
   /** Verifies that the operator has signed a receipt, whoever asked for it and whenever. */

@@ -19,7 +19,7 @@ export type LegResult = {
   revertData?: Hex
 }
 
-/** The receipt of a request that has just been promised. */
+/** The receipt of a recent request. */
 export type NewReceipt = Receipt & {
   /**
    * With the option `result`, an item for each leg. It is null on a simulated chain, and if the result was not known in time,
