@@ -25,7 +25,9 @@ func (e *endpoints) attempt(ctx context.Context, m method, node string, calls []
 		watched, cancel := context.WithCancelCause(request.Context())
 		defer cancel(nil)
 		defer e.silences.Watch(node, e.urls(), func() { cancel(errSilent) })()
-		defer func(began time.Time) { e.pool.LeaveIfLimping(time.Since(began), node) }(time.Now())
+		if m.ifUnanswered == ErrOutcomeUnknown && !isRetry { // Only a request for a promise goes on to the leader.
+			defer func(began time.Time) { e.pool.LeaveIfLimping(time.Since(began), node) }(time.Now())
+		}
 		return e.overflow.send(request.WithContext(watched), transport, t)
 	})
 }

@@ -93,7 +93,8 @@ func TestAClientLeavesALimpingGatewayAndComesBack(t *testing.T) {
 	awaitAnswerOf := func(want string) {
 		var name string
 		for began := time.Now(); name != want; time.Sleep(10 * time.Millisecond) {
-			if err := e.call(t.Context(), urgent, &name); err != nil || time.Since(began) > time.Minute {
+			write := method{name: "who", ifUnanswered: ErrOutcomeUnknown, isUrgent: true}
+			if err := e.call(t.Context(), write, &name); err != nil || time.Since(began) > time.Minute {
 				t.Fatalf("%s gets no call: %v", want, err)
 			}
 		}

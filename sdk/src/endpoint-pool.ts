@@ -201,7 +201,8 @@ export class EndpointPool {
       const urgency = method.urgent ? this.urgency(link, method, pending) : undefined
       const sentMs = performance.now()
       await send(link, method, pending, attempt > 0, urgency)
-      if (urgency) void this.leaveIfLimping(performance.now() - sentMs, node)
+      // Only a request for a promise goes on to the leader.
+      if (urgency && method.writes && attempt === 0) void this.leaveIfLimping(performance.now() - sentMs, node)
       const nodeWorks = pending.some(isAnswered)
       pending = this.dropHopeless(method, toSendAgain(method, pending))
       if (pending.length === 0) {

@@ -121,7 +121,8 @@ test('a client leaves a limping gateway, and comes back', async (t) => {
   const pool = new EndpointPool([await gateway('own'), await gateway('other')])
   const awaitAnswerOf = async (name: string) => {
     const end = Date.now() + 60_000
-    while ((await pool.call({ name: 'who', urgent: true }, ([slot]) => slot.name)) !== name) assert.ok(Date.now() < end)
+    const write = { name: 'who', urgent: true, writes: true }
+    while ((await pool.call(write, ([slot]) => slot.name)) !== name) assert.ok(Date.now() < end)
   }
   await awaitAnswerOf('other')
   timings.own = timings.other
