@@ -8,17 +8,18 @@
 // # Invariants
 //
 //   - A [StateMachine] sees an entry only after a majority of the voters has fsynced the entry.
-//   - A replica is suspect after every start. Its votes and acknowledgements do not count until it holds an entry that
-//     the other replicas committed after that start. The exception is an election in which every replica votes for the
-//     same candidate, because only the best log can win such an election. trust.go has the argument.
+//   - After a start, a replica's votes and acknowledgements do not count until it holds an entry that the other replicas
+//     committed after that start. trust.go has the argument. The exceptions are an election by a majority whose anchors
+//     show that it has forgotten nothing, and one in which every replica votes for the same candidate.
+//   - No vote or acknowledgement leaves before both the log and the anchor have what it speaks of.
 //   - Only an entry of the log changes who votes. members.go has the rules, and package model checks them.
 //   - Clocks decide when things happen, but never what is committed.
 //   - The replica's goroutine never touches the disk.
 //
 // # Packages and files
 //
-// Three packages know nothing of a Replica, or of each other. Package storage has the entries' format, the log in memory
-// and the files. Package voting says whose vote counts, and the packages in model search its states.
+// Three packages know nothing of a Replica. Package storage has the entries' format, the log in memory, the files and
+// the anchor. Package voting says whose vote counts, and the packages in model search its states.
 // Package leadership says when to campaign and to make way.
 //
 // A state machine steers elections with one [Advice]. It reads [Position], [Trust], [Timing] and [Contact] as values.
@@ -29,6 +30,7 @@
 //   - messages.go receives and sends messages, each in an envelope that carries the sender's status. peers.go keeps that.
 //   - persist.go queues writes, and holds back votes and acknowledgements until those writes are durable.
 //   - trust.go has the recovery barriers, by which a restarted replica comes to count toward a quorum again.
+//   - anchor.go keeps the notes by which a start can be intact, and firstcommit.go completes a unanimous election.
 //   - votes.go, nonvoters.go and holders.go apply package voting, and advice.go takes the state machine's part.
 //   - members.go keeps the list of replicas, listchanges.go changes it, and listrequests.go takes the operator's orders.
 //   - tick.go applies package leadership, handover.go transfers the lead, and readiness.go says who could take it.
@@ -67,9 +69,9 @@
 //     MsgBeat and MsgCheckQuorum that its timers would have made, and ends a transfer by one to itself (tick.go).
 //     This relies on a follower granting a pre-vote exactly when it has forgotten its leader, on raft taking those
 //     messages from a local thread, and on two checks in a row ending a term.
-//  7. The votes of suspect replicas are held back, and given to raft together with all the other votes (votes.go). This
-//     relies on raft ignoring a vote that it has counted already, and on a candidate's own vote being a message like
-//     the others.
+//  7. The votes of replicas that are not trusted are held back, and given to raft together with the other votes
+//     (votes.go). So are the first acknowledgements after a unanimous election (firstcommit.go). This relies on raft
+//     ignoring a vote that it has counted already, and on a replica's own responses being messages like the others.
 //  8. The commit index is never stored, so a restart takes it back to the checkpoint (storage.Memory). This relies on raft
 //     accepting a log that goes beyond the commit index, and learning the index again from a leader.
 //  9. A MsgSnap carries no state, and only asks the follower to fetch a checkpoint. The leader reports each MsgSnap to

@@ -190,6 +190,12 @@ func TestTheDeathOfALeaderJustAfterAFollowersRestartDoesNotStopService(t *testin
 	s, leader, second, third := servingSite(t)
 	s.cutPower(leader, second)
 	s.start(second)
+	s.advise = func(r *Replica) Advice { // The roles ask their witnesses only then.
+		return Advice{Ticket: r.Trust().Incarnations, LogInDoubt: !r.Trust().TooFewTrusted}
+	}
+	if !s.run(3*siteElection, func() bool { return s.leader() != nil }) {
+		t.Fatal("no replica leads after three election timeouts")
+	}
 	s.mustServe(second, third)
 }
 

@@ -91,7 +91,7 @@ func (r *Replica) tickLeader(s raft.BasicStatus, passed time.Duration, isHeartbe
 	var endsTerm bool
 	r.isCutOff, endsTerm = r.links.JudgeSilence(r.majoritySilence())
 	switch {
-	case endsTerm || r.missesFirstCommit() || r.needsIntactVoters():
+	case endsTerm || r.missesFirstCommit():
 		r.stepDown()
 	case s.LeadTransferee == raft.None:
 		r.makeWay(r.judge.Rule(passed, r.couldSucceed))

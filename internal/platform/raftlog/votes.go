@@ -71,7 +71,7 @@ type census struct {
 }
 
 func (r *Replica) takeCensus() (c census) {
-	var heard, notSuspect, mayBeTrusted, trustedAndNotLost int
+	var heard, intact, notSuspect, mayBeTrusted, promptlyTrusted int
 	for _, id := range r.store.Members.Voters {
 		p := r.peer(id)
 		standing, incarnation := standingOf(p.suspect, p.intact), p.incarnation
@@ -80,30 +80,20 @@ func (r *Replica) takeCensus() (c census) {
 		}
 		if r.isHeard(id) {
 			heard, c.ticket = heard+1, c.ticket^incarnation
+			intact += countIf(standing == voting.Intact)
 			notSuspect += countIf(standing != voting.Suspect)
 		}
 		mayBeTrusted += countIf(standing == voting.Trusted)
-		mayYetBeHeard := incarnation == 0 && p.Silence < r.ElectionTimeout
-		trustedAndNotLost += countIf(standing == voting.Trusted && (r.isHeard(id) || mayYetBeHeard))
+		promptlyTrusted += countIf(standing == voting.Trusted && (id == r.id || p.Silence < r.ElectionTimeout))
 	}
 	majority := r.list.Majority()
 	c.hasIntactMajority = notSuspect >= majority
-	c.tooFewTrusted = mayBeTrusted < majority || (c.hasIntactMajority && trustedAndNotLost < majority)
+	c.tooFewTrusted = mayBeTrusted < majority || (c.hasIntactMajority && intact > 0 && promptlyTrusted < majority)
 	couldWin := c.hasIntactMajority || heard == len(r.store.Members.Voters)
 	if c.ticket |= 1; !couldWin || !r.isVoter(r.id) || r.hasOutdatedList() {
 		c.ticket = 0
 	}
 	return c
-}
-
-// needsIntactVoters reports whether this leader can commit nothing more, although an intact majority could elect another.
-// An intact voter counts only for a leader that it has voted for.
-func (r *Replica) needsIntactVoters() bool {
-	counting, term := 0, r.Term()
-	for _, id := range r.store.Members.Voters {
-		counting += countIf(id == r.id || (r.isHeard(id) && r.mayReplicate(r.peer(id), term)))
-	}
-	return counting < r.list.Majority() && r.takeCensus().hasIntactMajority
 }
 
 func countIf(holds bool) int {

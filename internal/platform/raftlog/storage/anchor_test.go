@@ -79,15 +79,17 @@ func TestAPowerCutAtAnyStepLeavesAReplicaIntact(t *testing.T) {
 		mustSucceed(t, f.Write([]Write{w}))
 		fsys.Observe(nil)
 		for _, cut := range cuts {
-			for range 2 { // What a start has found must outlast a second power cut.
-				stored, found, standing := restart(t, cut)
-				if standing != voting.Intact || found.shared(log) < step.first-1 || stored.HardState.Term < hardState.Term {
-					t.Fatalf("between %v and %v, a start finds %v and %v, with the standing %d", log, next, found, stored.HardState, standing)
-				}
-				cut = cut.PowerCut(0, 0)
-				if again, _, _ := restart(t, cut.PowerCut(0, 0)); again.Anchor.End != stored.Anchor.End {
-					t.Fatalf("the anchor goes back from %v to %v", stored.Anchor.End, again.Anchor.End)
-				}
+			stored, found, standing := restart(t, cut)
+			if standing != voting.Intact || found.shared(log) < step.first-1 || stored.HardState.Term < hardState.Term {
+				t.Fatalf("between %v and %v, a start finds %v and %v, with the standing %d", log, next, found, stored.HardState, standing)
+			}
+			cut = cut.PowerCut(0, 0) // What a start has found must outlast a second power cut.
+			alone, durable, err := OpenFiles(cut.PowerCut(0, 0), dataDir, Options{LogBytes: anchoredFiles.LogBytes})
+			if mustSucceed(t, err); alone.Close() != nil || durable.Next != stored.Next {
+				t.Fatalf("the log goes back from %d to %d", stored.Next, durable.Next)
+			}
+			if again, _, _ := restart(t, cut.PowerCut(0, 0)); again.Anchor.End != stored.Anchor.End {
+				t.Fatalf("the anchor goes back from %v to %v", stored.Anchor.End, again.Anchor.End)
 			}
 		}
 		log, hardState = next, voted
