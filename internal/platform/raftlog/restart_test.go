@@ -188,13 +188,17 @@ func servingSite(t *testing.T) (s *site, leader, second, third *machine) {
 // Guarantees: G17.
 func TestTheDeathOfALeaderJustAfterAFollowersRestartDoesNotStopService(t *testing.T) {
 	s, leader, second, third := servingSite(t)
+	s.isIdle = true
+	s.run(siteElection, nil)
 	s.cutPower(leader, second)
+	s.isIdle = false
 	s.start(second)
+	second.stopping = true               // It does not campaign, as if it had the shorter log.
 	s.advise = func(r *Replica) Advice { // The roles ask their witnesses only then.
 		return Advice{Ticket: r.Trust().Incarnations, LogInDoubt: !r.Trust().TooFewTrusted}
 	}
-	if !s.run(3*siteElection, func() bool { return s.leader() != nil }) {
-		t.Fatal("no replica leads after three election timeouts")
+	if !s.run(2*siteElection, func() bool { return third.LeadsIn(third.Term()) }) {
+		t.Fatal("no replica leads after two election timeouts")
 	}
 	s.mustServe(second, third)
 }

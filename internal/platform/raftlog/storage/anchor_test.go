@@ -1,15 +1,19 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
+	"math"
 	"os"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/voting"
@@ -177,4 +181,50 @@ func TestAWriteWaitsForOneFsyncUnlessItIsTooLargeToCarry(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A fullFS fails the writes to the log's directory while that has more files than its limit.
+type fullFS struct {
+	disk.FS
+	limit int
+}
+
+type fullFile struct {
+	disk.File
+	fs *fullFS
+}
+
+func (f *fullFS) OpenFile(path string, flags int) (disk.File, error) {
+	file, err := f.FS.OpenFile(path, flags)
+	return fullFile{file, f}, err
+}
+
+// WriteAt lets a file be rewritten with what it has, as a start does.
+func (f fullFile) WriteAt(p []byte, offset int64) (int, error) {
+	files, _ := f.fs.ReadDir(dataDir + "/log")
+	old := make([]byte, len(p))
+	_, _ = f.ReadAt(old, offset)
+	if strings.HasPrefix(f.Name(), dataDir+"/log/") && len(files) > f.fs.limit && !bytes.Equal(old, p) {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(p, offset)
+}
+
+func TestAStartOnAFullDiskFreesSpaceBeforeItRedoesAWrite(t *testing.T) {
+	fsys, options := &fullFS{memfs.New(), math.MaxInt}, anchoredFiles
+	options.Streams, options.LogBytes = smallFiles.Streams, 400<<10
+	f := openAnchored(t, fsys, options)
+	log := history{}.replace(1, 200, 1)
+	mustSucceed(t, f.Write([]Write{log[:199].writeFrom(1)}))
+	_, err := f.Save(log.entryID(199), func([]*checkpoint.Appender) ([]byte, []uint64, error) { return nil, nil, nil }, true)
+	mustSucceed(t, err)
+	fsys.limit = 3
+	if err := f.Write([]Write{log.writeFrom(200)}); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("the write ends with %v", err)
+	}
+	options.LogBytes /= 10
+	again, stored, err := OpenFiles(&fullFS{fsys.FS.(*memfs.FS).Restart(), fsys.limit}, dataDir, options)
+	if mustSucceed(t, err); again.Close() != nil || stored.Next != 201 || stored.First == 1 {
+		t.Errorf("the log has the entries from %d to before %d", stored.First, stored.Next)
+	}
 }

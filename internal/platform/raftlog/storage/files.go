@@ -136,28 +136,38 @@ func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stor
 		return binary.Read(in, binary.BigEndian, &stored.HardState)
 	})
 	// A missing or damaged hard state is tolerated: the anchor has it too, and without one the replica is suspect.
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrCorrupt) {
-		return nil, stored, err
-	}
-	redo := Write{HardState: &stored.HardState} // A process that died may have left it unsynced.
-	if options.Anchor != "" {
-		if f.anchor, err = openAnchor(fsys, options.Anchor, dir); err != nil {
-			return nil, stored, err
-		}
-		stored.Anchor = new(f.anchor.last.Anchor)
-		if redo, err = stored.Anchor.Redo(stored); err != nil {
-			return nil, stored, err
-		}
-	}
-	if stored.HardState = *redo.HardState; stored.HardState == (HardState{}) {
-		redo.HardState = nil
-	}
-	err = f.writeLog([]Write{redo})
-	stored.Next = f.log.Next()
-	if f.anchor != nil {
-		f.anchor.last.Anchor.HardState = stored.HardState
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrCorrupt):
+	case options.Anchor != "":
+		err = f.redo(&stored)
+	case err == nil: // A process that died may have left the hard state unsynced.
+		err = f.write(Write{HardState: &stored.HardState})
+	default:
+		err = nil
 	}
 	return f, stored, err
+}
+
+// redo opens the anchor, and durably brings the directory and stored up to it.
+func (f *Files) redo(stored *Stored) (err error) {
+	if f.anchor, err = openAnchor(f.fs, f.options.Anchor, f.dir); err != nil {
+		return err
+	}
+	anchor := &f.anchor.last.Anchor
+	w, err := anchor.Redo(*stored)
+	if err == nil && len(w.Entries) > 0 { // A full disk may be what has kept them from the log.
+		stored.First, err = f.Shrink()
+	}
+	if err != nil {
+		return err
+	}
+	anchor.HardState = *w.HardState
+	if anchor.HardState == (HardState{}) {
+		w.HardState = nil
+	}
+	err = f.writeLog([]Write{w})
+	stored.HardState, stored.Next, stored.Anchor = anchor.HardState, f.log.Next(), new(*anchor)
+	return err
 }
 
 // segmentBytes returns a segment size, up to most, that lets the log be pruned in steps of a quarter of LogBytes.
