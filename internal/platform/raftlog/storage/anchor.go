@@ -13,7 +13,7 @@ import (
 // anything. It is written with each group of writes. Package model/restart searches the rules, and
 // journal/intact-majority.md says why each is needed.
 type Anchor struct {
-	// IsLost says that the file was missing or unreadable. The other fields are then zero.
+	// IsLost says that the file was missing, unreadable, or in use by another process.
 	IsLost    bool      `pb:"-"`
 	Notes     Notes     `pb:"1"`
 	HardState HardState `pb:"2"`

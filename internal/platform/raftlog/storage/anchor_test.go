@@ -228,3 +228,30 @@ func TestAStartOnAFullDiskFreesSpaceBeforeItRedoesAWrite(t *testing.T) {
 		t.Errorf("the log has the entries from %d to before %d", stored.First, stored.Next)
 	}
 }
+
+// Guarantees: G4.
+func TestASecondProcessOnOneMachineDoesNotShareTheAnchor(t *testing.T) {
+	root := t.TempDir()
+	options := Options{LogBytes: 1 << 20, Anchor: root + "/anchors/a"}
+	open := func(dir string) (*Files, *Anchor) {
+		f, stored, err := OpenFiles(disk.OS, root+dir, options)
+		mustSucceed(t, err)
+		return f, stored.Anchor
+	}
+	log := history{1, 1, 1}
+	first, _ := open("/first")
+	mustSucceed(t, first.Write([]Write{{Reset: 1, Entries: log[:1].entriesFrom(1)}}))
+	second, found := open("/second")
+	if !found.IsLost || found.End.Index != 1 {
+		t.Errorf("the second process finds %+v", found)
+	}
+	mustSucceed(t, second.Write([]Write{{Reset: 1, Notes: Notes{IsMarked: true}}}))
+	for next := uint64(2); next <= 3; next++ {
+		mustSucceed(t, first.Write([]Write{log[:next].writeFrom(next)}))
+	}
+	mustSucceed(t, errors.Join(first.Close(), second.Close()))
+	second, found = open("/second")
+	if second.Close() != nil || !found.Notes.IsMarked {
+		t.Errorf("the first process has overwritten the second's anchor with %+v", found)
+	}
+}

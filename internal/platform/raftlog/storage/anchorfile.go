@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -56,7 +57,11 @@ func openAnchor(fsys disk.FS, path, dataDir string) (*anchorFile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; set --anchors to a writable directory that is never backed up", err)
 	}
-	err = errors.Join(fsys.SyncDir(filepath.Dir(path)), a.read(0), a.read(slotBytes))
+	isInUse := !a.file.LockToWrite(math.MaxInt)
+	if err = errors.Join(a.read(0), a.read(slotBytes)); err == nil && isInUse {
+		err = a.replace(fsys)
+	}
+	err = errors.Join(err, fsys.SyncDir(filepath.Dir(path)))
 	if err == nil && !a.last.Anchor.IsLost { // A process that died may have left it unsynced, and the next write takes the other.
 		err = a.store()
 	}
@@ -64,6 +69,22 @@ func openAnchor(fsys disk.FS, path, dataDir string) (*anchorFile, error) {
 		return nil, errors.Join(err, a.file.Close())
 	}
 	return a, nil
+}
+
+// replace leaves the file to another process of the same node, which has another data directory, and begins a new one. This
+// process is then as on a new machine, and the other's anchor ends with it.
+func (a *anchorFile) replace(fsys disk.FS) error {
+	path := a.file.Name()
+	if err := fsys.Remove(path); err != nil {
+		return err
+	}
+	file, err := fsys.OpenFile(path, os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	file.LockToWrite(math.MaxInt)
+	a.file, file, a.last.Anchor.IsLost = file, a.file, true
+	return file.Close()
 }
 
 // read takes the slot at an offset, if it is valid, and the latest so far.
