@@ -37,6 +37,7 @@ type site struct {
 	random   *rand.Rand
 	now      time.Time
 	names    []string
+	joiners  []string // joiners are in the configuration, and are no founders.
 	machines []*machine
 	events   map[time.Time][]func() // by the tick in which they are due
 
@@ -151,14 +152,17 @@ func (s *site) start(machines ...*machine) {
 			continue
 		}
 		s.check(err)
-		install, _ := p.Restore(files.Checkpoint())
+		install, list, err := storage.Restore(p, files.Checkpoint())
+		s.check(err)
 		install()
+		stored.List = list
 		p.files, m.process, m.failure = files, p, nil
 		p.Replica, err = New(s.now, Config{
 			Members: s.names, Self: m.name, ElectionTimeout: siteElection, TolerableDelay: siteElection, Seed: s.random.Uint64(),
 			CheckpointEvery: time.Second, CheckpointBytes: 8 << 10, MemoryBytes: 4 << 10, Log: slog.New(slog.DiscardHandler),
 		}, stored, p, p)
 		s.check(err)
+		p.setConfigured(slices.Concat(s.names, s.joiners))
 		s.tell(m, "starts with the standing %d, in term %d, at %v", p.standing(), p.Term(), p.lastEntry())
 		if p.isIntact && p.lastEntry().Index < m.acknowledged {
 			s.t.Fatalf("%s is intact, and has forgotten entry %d", m.name, m.acknowledged)

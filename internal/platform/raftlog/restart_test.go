@@ -176,6 +176,93 @@ func TestStormsOfRestartsLoseNoCommitAndASoundMajorityServesAlone(t *testing.T) 
 	}
 }
 
+// The models leave out anchors together with changes of the list.
+//
+// Guarantees: G4, G23.
+func TestStormsOfRestartsWhileTheListChanges(t *testing.T) {
+	for seed := range *storms / 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := storm{newSite(t, seed, 3), map[*machine][]*memfs.FS{}, seed%2 == 1}
+			s.joiners = []string{"d", "e", "f", "g"}
+			for _, name := range s.joiners {
+				s.addMachine(name)
+			}
+			s.cutPower(s.machines...)
+			s.start(s.machines...)
+			for range 100 {
+				if leader := s.leader(); leader != nil {
+					s.changeList(leader)
+					s.run(siteTick<<s.random.IntN(4), nil)
+				}
+				s.strikeWhileTheListChanges(s.pick())
+				s.run(siteTick<<s.random.IntN(8), nil)
+			}
+			if !s.isDisaster {
+				s.heal()
+				s.cutPower(s.machines...)
+				s.start(s.machines...)
+				majority := s.someMajority()
+				s.cutPower(s.machines...)
+				s.start(majority...)
+				s.mustServe(majority...)
+			}
+		})
+	}
+}
+
+func (s *storm) changeList(leader *machine) {
+	c, list := Change{AddLearner, s.pick().name}, leader.List()
+	switch {
+	case list.Votes(c.Name) && len(list.Voters) > 2:
+		c.Kind = Remove
+	case list.Has(c.Name):
+		c.Kind = Promote
+	}
+	if leader.changeList(c) == nil {
+		s.tell(leader, "has the list %v", leader.List())
+	}
+}
+
+func (s *storm) strikeWhileTheListChanges(m *machine) {
+	switch s.random.IntN(10) {
+	case 0:
+		s.cutPower(s.machines...)
+	case 1, 2:
+		s.cutPower(m, s.pick())
+	case 3:
+		for _, m := range s.machines {
+			m.side = s.random.IntN(2)
+		}
+	case 4:
+		m.slowTicks = 1 << s.random.IntN(8)
+	case 5:
+		s.backups[m] = append(s.backups[m], m.FS.PowerCut(0, 0))
+	case 6:
+		if s.isDisaster {
+			s.cutPower(m)
+			s.tell(m, "gets an old or empty directory")
+			old := append(s.backups[m], memfs.New())
+			m.FS = old[s.random.IntN(len(old))].PowerCut(0, 0)
+		}
+	default:
+		s.heal()
+	}
+	s.start(slices.DeleteFunc(slices.Clone(s.machines), func(*machine) bool { return s.random.IntN(2) == 0 })...)
+}
+
+// someMajority waits for a leader whose list is settled, and returns most of its voters.
+func (s *storm) someMajority() []*machine {
+	if !s.run(10*time.Second, func() bool { return s.leader() != nil && s.leader().isListSettled() }) {
+		s.t.Fatal("no replica leads")
+	}
+	list := s.leader().List()
+	voters := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return !list.Votes(m.name) })
+	s.mustServe(voters...)
+	s.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	return voters[:list.Majority()]
+}
+
 // servingSite returns three machines that serve, the leader first.
 func servingSite(t *testing.T) (s *site, leader, second, third *machine) {
 	s = newSite(t, 1, 3)
