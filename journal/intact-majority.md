@@ -1,10 +1,10 @@
 # An intact majority restarts by itself
 
-**Decided, and modelled, but not built:** each replica writes an anchor *beside* each write of its log. The anchor carries
-that write's entries, and no vote or acknowledgement leaves before both are durable. A majority whose anchors show that it has
-forgotten nothing elects a leader, once most witnesses agree. The rules are pure functions in
-`internal/platform/raftlog/voting`, and `internal/platform/raftlog/model/restart` searches their states. Running replicas call
-`Decide` already, but none is ever intact yet.
+Each replica writes an anchor *beside* each write of its log. The anchor carries that write's entries, and no vote or
+acknowledgement leaves before both are durable. A majority whose anchors show that it has forgotten nothing elects a leader, once
+most witnesses agree. The rules are pure functions in `internal/platform/raftlog/voting`, and
+`internal/platform/raftlog/model/restart` searches their states. This file has the design, and the log's half of what was built.
+The sections up to "What stays outside" were written before that, and "today" in them is release 5.
 
 ## The problem
 
@@ -187,69 +187,116 @@ and the one chain that knows is paused. By their names, these tests play the sam
 silent, or with the anchors kept: `TestRolledBackSequencersPassOverNoSilentChain`, `TestRestoredSequencersWaitForTheOnlyChainThatKnowsALostPromise`,
 `TestRestoredSequencersDoNotGiveAPositionOfASilentChainAgain` and `TestAnyOneAnchorKeepsSequencersDownWhoseDisksAllWentBack`.
 
-## The plan
+## What was built
 
 ### The anchor
 
-`raftlog/storage` owns one more file, `<genesis>-<node>.log-anchor`, among the anchors. It has two slots, each written in full once
-when the file is made, so that later writes change no metadata. Writes alternate. A start takes the valid slot with the higher serial
-number. A slot is a length, a CRC-32C, a protobuf header, and the entries as the log stores them. Only the used part is written.
+`raftlog/storage` owns one more file for each log, `<genesis>-<node>-<log>.log-anchor`. It has two slots of 512 KiB, which are written
+in turn. A start takes the valid one with the higher serial number, and writes it again, since a dead process may have left it unsynced.
+`storage.Anchor` lists the fields. `Anchor.Plan` says what is written for a group of writes, and the cores' simulation calls it too:
 
-| Field | Meaning |
+1. If the group removes entries, the anchor is first lowered to the last that stays.
+2. The log and the anchor are written side by side. If the entries exceed 448 KiB, or follow a `Reset`, the log goes first, and nothing is carried.
+3. If the marks, the processes or the holders have changed, the other slot is written too. A cut anchor loses only entries or a vote.
+
+Members carry nothing, since no receipt waits for them. A second process of one node on one machine finds the file locked. It makes a
+new one, as on a new machine, since the two would overwrite each other.
+
+### Where it differs from the plan
+
+| Planned | Built | Why |
+| --- | --- | --- |
+| One file, with the log's ID inside | A file for each log | A directory that goes back to before an override would have overwritten the newer log's anchor. |
+| Both slots filled when the file is made | A sparse file | A page is fresh only once, and an idle replica's anchor takes 8 KiB. |
+| The vote is a name | It stays a number, and one beyond the founders is read as a vote for oneself | After a restart, all that matters is to give no second vote. |
+| `OpenFiles` anchors the new process | The replica's first write does | It is an ordinary write, so the simulations play it. Until it is durable, the process does not take its name. |
+| Members drop their index's fsync | They keep it | `recover` reads the index on disks whose anchors are gone. A member makes only about 29 writes a second. |
+| A unanimous vote by mostly trusted voters is unanimous | It is a victory of the trusted | Otherwise its first commit would wait for a suspect voter that may be far behind. |
+
+Until `finish-upgrade`, trust leaves the anchor marked, since a node may go back to release 5, which acknowledges without it. A voter of
+release 5 counts as one whose anchor is lost.
+
+### What the real code showed, and the model had not
+
+The model writes a candidate's vote before it asks for others. Raft does both at once, so **the votes of the others can elect a replica
+whose own disk has nothing of the term**. That gave two bugs, which were on no release:
+
+- After a power cut such a leader is intact, and won the same term again, from a voter that had voted for it. We found that by reading, and
+  then played it. `MayHaveWon` now refuses a reached term to every candidate that has restarted, and not only to a suspect one.
+- Such a leader took its name before its anchor had the process. Its next start was then disowned by a holder that it had never heard of, and
+  a sound majority stayed down. A storm found that, and only through a mistake of the test, which had lost a write. Storms now stall disks.
+
+Two more came from reading. A start on a full disk redid the carried write before it had freed space, and so could not start. And a
+fetched checkpoint counted as anchored before it was adopted.
+
+Members have no eras. So the holders in the anchor of a *lost history* can outrank those of the live one, and its return then stops
+the live members as if they had been replaced. That needs a fork of the record, at which they must stop anyway.
+
+We added a rule by which a leader steps down at once if only intact voters are left to it. No test failed without it, since the usual
+rule for a silent majority fires at the same moment. It is deleted.
+
+### The real code under search
+
+`TestStormsOfRestartsLoseNoCommitAndASoundMajorityServesAlone` runs real replicas, files and anchors, on file systems that lose any subset
+of what is not synced. It cuts the power in mid-write and in mid-start, and plays old, empty and cut directories, lost anchors, moves
+whose old machine goes on, partitions and stalled disks. Again and again, a sound majority must then serve alone.
+`TestStormsOfRestartsWhileTheListChanges` adds what no model has: anchors with changes of the list, and with checkpoints. 3,000 seeds of each
+broke nothing (`-storms`), and nor did 3,000 of the cores' simulation.
+Copies *with* their anchors are partly outside the guarantee, so those are scripted. Three in four seeds of the cores' simulation have anchors.
+
+We planted 27 bugs, one at a time. The storms are good at the disks, and poor at the elections:
+
+| Found by | Planted bug |
 | --- | --- |
-| `Serial`, `LogID`, `Name` | An anchor of another log or name is lost. An override's new log starts a new anchor, which is unmarked for a founder. |
-| `Term`, `Vote` | The vote is a name, since raft IDs differ between processes. |
-| `Base`, `End` | The entry before the carried ones, and the last. They are equal if none is carried. |
-| `IsMarked`, `WasLost`, `Owed` | Set at a start or on being disowned, and cleared on trust. `Owed` is the highest `End` that a start's log has not reached. |
-| `Lives` | `voting.Life` for the last trusted process and each since. Beyond 16, drop the second. That can only make a replica suspect. |
-| `Holders`, `Heard` | By name, the holder, and the last `Life` heard from it while it was trusted. |
-| `Commit` | The last entry known to be committed. It rides along, and causes no write. |
+| The 24 storms of each run (how many of them) | The log need not reach the anchor (22); a lost anchor is intact (5); no mark (22); no redo (15); the anchor goes ahead without its entries (10); only the last process is kept (23); disowning leaves no mark (1) |
+| Scripted tests of replicas | What is owed is ignored; a lost anchor owes nothing; no holders; no counts of writes; a disowned anchor counts; every process is kept; the first commit is early; no stepping down without it; no ticket; the mark goes before the upgrade |
+| Tests of the files, which cut the power before every change | No vote in the anchor; no lowering; one slot; no second write; no sync at a start |
+| Nothing, until we wrote a test for it | A suspect's vote clears it; a known commit is ignored; the first commit skips a barrier; the name is offered to an unheard peer; the redo is not synced |
 
-`Files.Write` does this for each group of writes, and begins the next only when all is durable:
+## What it costs a receipt
 
-1. If the group removes entries, write the anchor with `End` at the last that stays. Before a `Reset`, that is the lesser of `End` and the checkpoint.
-2. Write the log and the anchor side by side. If the entries exceed the limit, say 1 MiB, or follow a `Reset`, write the log first and carry nothing.
-3. If the marks, `Lives` (but for the count) or `Holders` have changed, write the other slot too. A cut anchor must lose only entries or a vote.
+steady.json for 10 s at 40,000 requests a second, on a quiet machine of 32 cores whose nodes share one disk. The variants took turns. No
+run's host withheld over 1.6 cores. The last column is the median write of a sequencer, in the middle run.
 
-Members may carry nothing, since their anchor replaces the index's fsync (bug 1506). `OpenFiles` loads the log, redoes the carried
-entries if `Anchor.Redoes`, takes the later hard state, syncs the log, asks `Anchor.Standing`, and writes the anchor with the new
-incarnation. So the incarnation must be drawn before `New`. The hard state stays in the directory too.
+| Variant | p50, ms | p99, ms | All nodes write, MB/s | A write, ms |
+| --- | --- | --- | --- | --- |
+| No anchor, as a floor | 5.12, 5.14, 4.94 | 11.5, 11.5, 11.1 | 283 | 0.67 |
+| **Carried** | 5.58, 5.10, 5.23 | 11.6, 11.5, 12.0 | 372 | 0.80 |
+| Serial | 6.48, 6.24, 6.11 | 16.3, 13.0, 12.5 | 291 | 1.15 |
+| Serial, with a log of 64 MiB, which soon reuses its files | 6.18, 5.42, 5.30 | 14.0, 11.1, 11.4 | 336 | 0.94 |
 
-### Messages and the replica
+**Carried gains 1 ms, and costs 82 MB/s.** So the targets for latency and for bytes pull against each other, and we chose latency.
+`CarryBytes: 0` is the other choice, and as safe.
 
-- `Raft` gains `Intact`, `Owed`, `HasLostAnchor`, `KnownCommit`, `Writes`, `HeardIncarnation` and `HeardWrites`. `Suspect` stays set until trust.
-  `Writes` counts only durable writes, or a power cut would look like a rollback.
-- A replica asks `Disowns` of each envelope, before its message. If so, it clears `Intact` at once, and queues the mark. It sends a peer
-  `Succeeds` only once it has heard that peer, and any mark is durable. A trusted process stops, as today.
-- `countVote` fills in the new fields of `Participant`, with the lower of a voter's standings then and now. On `WonByIntact` it gives raft the
-  held votes of intact and trusted voters, and sets `mayReplicateIn` for those alone. Every replica still becomes trusted by a barrier, so permits do not change.
-- After `WonUnanimously`, the leader caps each acknowledgement below its term's first entry until every voter has the barriers of all
-  that were not trusted. It steps down if one of them restarts or is lost before that.
-- `checkTrust` clears the marks durably before the replica calls itself trusted.
-- `Trust.Incarnations`, the ticket, covers the voters that are heard, and is 0 unless they could win. `NoteAllPresent` and `electionAwaitsDisks` follow it.
-- `Advice` gains `Witnesses`. Each question to a witness has the ticket, and only an answer that echoes it counts. That replaces `testimonyLifetime`.
-  Each peer's `KnownCommit` and settlement's basis are witnesses of the kind `OwnNode`. The sequencers' voices are the chains. The members' are the chains and the oracles.
-- A chain's proof is its attestation, or its voucher, which it must sync with the legs. The vouchers' keys go into the log, since a maker may be absent.
-- `LogInDoubt` is left with the sequencers' era, and the members' check of their records. `waive` sets `HasAnswered`, and drops a claim without a proof.
-- Witnesses keep reporting while a leader serves. If a believed report `Contradicts` its log, each replica stops, and names `admin override` or `recover`.
-- A receipt waits for no anchor, since a commit is in most anchors.
+A microbenchmark had misled us. Three writers wrote 24 KiB each over written blocks, and we timed the second to finish, in two runs on a busy machine:
 
-**A new network** must start with a chain missing, so most voices will do there. Empty voters without anchors are blank, and would wait for every witness. To let most voices do if *all*
-voters are empty is case 1, in which all go back to the beginning. The model plays that, but it reverses bug 1853.
+| Writes | Median, µs | Processor, µs |
+| --- | --- | --- |
+| The log alone | 205, 230 | 45 |
+| Serial | 355, 404 | 73 |
+| Carried, with a thread for the anchor | 310, 362 | 83 |
+| Carried on one thread: start the anchor's writeback, and then sync both | 328, 402 | 67 |
+| Carried, the anchor with `O_DIRECT` and `O_DSYNC` | 294, 348 | 69 |
+| Carried, both with those | 274, 321 | 51 |
+| Carried, with one flush for both | 267, 305 | 61 |
+| The log written, then the anchor without entries, and one flush for both | 280, 321 | 59 |
 
-### The upgrade from 3f7daad9
+By that, Serial costs 45 µs. So we built a replica that carried only while 32 writes in a row had taken over 0.5 ms (`f41dcfd2`), and reverted
+it (`7860b7cf`). On a disk that others use too, each trip to the device waits in its queue. And the writer is busy most of the time, so entries
+wait for the write before theirs: 0.35 ms more for a write became 1 ms for a receipt.
 
-1. A node of release 6 finds no new anchor, so it is suspect, and passes a barrier as today. It writes the new anchor from then on.
-2. Until `finish-upgrade`, trust clears `Owed` and `WasLost` but leaves `IsMarked`. A node may go back to release 5, which would acknowledge
-   without the anchor. So nobody is intact, and elections are as today. Afterwards each trusted replica clears its mark, with no restart.
-3. Until then an acknowledgement of release 5 has no anchor behind it. So a receipt also waits until the leader's `Position.Durable`, or that
-   of a follower of release 6, has its entry. Such a follower reports the same as `Anchored` to a leader of release 5.
-4. Each start reads a sequencer's old anchor into `Commit`. `WantHighestSequence` is answered with the later of `Commit` and `Owed`. A clean
-   stop writes the old file, for a step back, and `finish-upgrade` removes it.
-5. A member's old anchor has the last published block, which `recover` needs. Keep it, until `recover` reads a height, a hash and a stamp in the new one.
+| Not built | Why |
+| --- | --- |
+| `O_DIRECT` for the anchor | It saves 15 µs, and needs a second path for file systems that refuse it. For the log, see [log-has-the-disk.md](log-has-the-disk.md). |
+| One flush for both files | It saves 50 µs, on one device only, and Linux does not promise it. Without the entries, a device that reorders its cache would keep the network down. |
+| Compressing what is carried | The log of steady.json shrinks by 6%, for 0.9 ns a byte. |
+| Only followers carry | It saves a third of the bytes. But the leader's disk would look slower than theirs, and the lead would move. |
+| Behind, and a note in the anchor's cached page once the log is synced | It writes no entry twice, and notices every rollback but that of exactly the last write across a power cut. A torn last page is just that. |
+| Filling new segments with zeros | A fresh block costs a write 0.2 ms, but only for the first 384 MiB of a disk's life. Filling would double the bytes then, and a shorter log makes checkpoints copy more. |
 
-### What gets deleted
+## A follower that is far behind
 
-The sequencers' anchor writer and the outbox's wait for it; `gateway/witness`, `PassedOn` and `WantPassedOn`, with `holdsAllSigned`;
-`isClosedSinceBook`, `silentChainWait` and `haveAllAnswered`; settlement's lists of cleared and silent witnesses, the file `log-incomplete` with
-`OnLoss`, and the count of unsound disks in `checkElection`. That last rule is stricter than `Decide` when most anchors are lost, so move it there first.
+An anchor would let a follower vote by its `End`, without the entries before. So it could skip to the leader's checkpoint, acknowledge at once,
+and fetch the state meanwhile, which would end [bug 15](bugs/015-leader-lost-while-follower-behind.md). We did not build that. If the leader
+then dies and the old one returns, the follower has the best log and no state, and the other has the state and may not lead. Today that majority
+serves. A cure needs entries to flow from a replica that does not lead, and new rules for a restart with a gap in the log.
