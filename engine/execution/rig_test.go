@@ -59,8 +59,6 @@ func (db *faultyDB) Get(key []byte) ([]byte, error) {
 
 func (db *faultyDB) NewBatch() ethdb.Batch { return shownBatch{db.Database.NewBatch(), db} }
 
-func (db *faultyDB) NewBatchWithSize(int) ethdb.Batch { return db.NewBatch() }
-
 type shownBatch struct {
 	ethdb.Batch
 	db *faultyDB

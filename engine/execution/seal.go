@@ -29,7 +29,7 @@ func (e *Engine) Seal(order *engineapi.Order, sealed *engineapi.Sealed) error {
 	if parent.Number.Uint64()+1 != order.Number {
 		return errors.New("the block's number does not follow its parent's")
 	}
-	s, err := state.NewWithReader(parent.Root, directDatabase{onParent.database, e.db}, onParent.sealed)
+	s, err := e.chain.StateAt(parent.Root, parent.Number, parent.Time)
 	if err != nil {
 		return err
 	}
@@ -114,7 +114,7 @@ func (e *Engine) awaitExecutor(wanted *engineapi.Block) (b *block) {
 // no such function for a block that it has not executed itself, so stock geth judges the result in the tests.
 func (e *Engine) store(header *types.Header, body *types.Body, receipts types.Receipts, s *state.StateDB) (*types.Block, error) {
 	var whole *types.Block
-	var hashing errgroup.Group
+	var hashing, writing errgroup.Group
 	hashing.Go(func() error {
 		whole = types.NewBlock(header, body, receipts, trie.NewStackTrie(nil))
 		return nil
@@ -129,8 +129,12 @@ func (e *Engine) store(header *types.Header, body *types.Body, receipts types.Re
 
 	batch := e.db.NewBatch()
 	defer batch.Close()
+	writing.Go(func() error { return e.chain.TrieDB().Commit(root, false) })
 	rawdb.WriteBlock(batch, whole)
 	rawdb.WriteReceipts(batch, whole.Hash(), whole.NumberU64(), receipts)
+	if err := writing.Wait(); err != nil {
+		return nil, err
+	}
 	if err := batch.Write(); err != nil {
 		return nil, err
 	}
