@@ -20,7 +20,7 @@ type Result struct {
 	GasUsed   uint64
 	// Logs have no BlockHash.
 	Logs []*types.Log
-	// ContractAddress is that of the contract which the leg has created, or zero.
+	// ContractAddress is zero unless the leg is a creation.
 	ContractAddress common.Address
 	// Error says why the leg has failed, such as "out of gas". RevertData is what its contract has returned then.
 	Error      string

@@ -77,6 +77,7 @@ var routes = []string{
 	"POST /dashboard/controls/swap/{chain}", "POST /dashboard/controls/kill", "POST /dashboard/controls/lag/{chain}",
 	"POST /fault", "GET /debug/pprof/", "GET /debug/pprof/profile", "GET /debug/pprof/trace",
 	"GET /", "OPTIONS /", "GET /chain/{chain}", "OPTIONS /chain/{chain}/", "POST /chain/nowhere", "POST /chain/",
+	"GET /chain/{chain}/early", "OPTIONS /chain/{chain}/early/", "POST /chain/tallis/early", "POST /chain//early",
 	"POST /chain//", "POST //", "POST /nothing",
 }
 

@@ -44,7 +44,7 @@ func TestEveryEntranceIsChargedBoundedAndCanceled(t *testing.T) {
 	for _, role := range config.Roles {
 		ports = append(ports, network.Config.Of(role)[0].URL())
 	}
-	endpoints := append(slices.Clone(ports), gateway+"/chain/quay", gateway+"/chain/tallis")
+	endpoints := append(slices.Clone(ports), gateway+"/chain/quay", gateway+"/chain/quay/early", gateway+"/chain/tallis")
 
 	served := map[string]bool{}
 	for _, url := range endpoints {

@@ -15,6 +15,7 @@ import {
   parseEventLogs,
   publicActions,
   toHex,
+  zeroHash,
 } from 'viem'
 import { generatePrivateKey, mnemonicToAccount, privateKeyToAccount } from 'viem/accounts'
 import { compile } from '../../contracts/test/compile.js'
@@ -170,6 +171,36 @@ describe('an EVM chain', { concurrency: true }, () => {
     assert.equal(found.results[0].logs[0].transactionHash, found.promise.legs[0].txHash)
     assert.equal(await client.keelhaul.getReceipt({ requestId: requestId([]), result: true }), null)
     await assert.rejects(client.keelhaul.send({ calls: [transfer(1n)], result: 1 }), { reason: 'malformed' })
+  })
+
+  test('at the early URL, viem and ethers get the receipt that the block will have, and read its effects', async (t) => {
+    const [early, usual] = [connect('quay/early', account(2)), connect('quay', account(2))]
+    const provider = new ethers.JsonRpcProvider(urlOf('quay/early'), undefined, { cacheTimeout: -1, pollingInterval: 200 })
+    t.after(() => provider.destroy())
+    const token = await deploy(early, Token)
+    const contract = new ethers.Contract(token.address, Token.abi, new ethers.Wallet(keyOf(2), provider))
+    const ways = {
+      waits: async () => early.waitForTransactionReceipt({ hash: await token.write.transfer([friend, 1n]) }),
+      sendsSync: () => early.sendTransactionSync({ to: token.address, data: transferData(friend, 1n) }),
+      ethers: async () => (await contract.transfer(friend, 1n)).wait(),
+    }
+    let sent = 0n
+    for (const send of Object.values(ways)) {
+      let receipt
+      do {
+        receipt = await send() // On a busy machine a result may take too long, and the block's receipt comes instead.
+        assert.equal(await token.read.balanceOf([friend]), ++sent)
+        assert.equal(await contract.balanceOf(friend), sent)
+      } while (receipt.blockHash !== zeroHash)
+      const { blockHash, ...final } = await usual.waitForTransactionReceipt({ hash: receipt.transactionHash ?? receipt.hash })
+      assert.notEqual(blockHash, zeroHash)
+      assert.equal(receipt.gasUsed, final.gasUsed)
+      if (send === ways.ethers) continue
+      const logs = receipt.logs.map((log) => ({ ...log, blockHash }))
+      for (const name of Object.keys(final)) assert.deepEqual({ ...receipt, logs }[name], final[name], name)
+    }
+    assert.equal(await early.request({ method: 'eth_getTransactionReceipt', params: [zeroHash] }), null)
+    assert.ok((await early.keelhaul.getSlots()).length > 0)
   })
 
   test('a transaction that reverts has kept its promise', async () => {

@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
@@ -43,10 +44,11 @@ type block struct {
 
 // An outcome is what has become of one leg.
 type outcome struct {
-	leg     engineapi.Leg
-	tx      *types.Transaction
-	receipt *types.Receipt
-	failure error // why the leg has failed in the EVM, or nil
+	leg      engineapi.Leg
+	tx       *types.Transaction
+	receipt  *types.Receipt
+	gasPrice *uint256.Int
+	failure  error // why the leg has failed in the EVM, or nil
 	// revertData is what it has returned then, unless revertBytes is more than a result can have.
 	revertData  []byte
 	revertBytes int
@@ -173,6 +175,7 @@ func (b *block) execute(leg engineapi.Leg, position int) (o outcome, err error) 
 	if err != nil {
 		return o, err
 	}
+	o.gasPrice = message.GasPrice
 	b.state.SetTxContext(o.tx.Hash(), position, uint32(position+1))
 	result, err := core.ApplyMessage(b.machine, message, b.gas)
 	if err != nil {

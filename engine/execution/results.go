@@ -100,6 +100,8 @@ func countCertain(p *plan, open []*openBlock) (counts []int) {
 // encode returns the JSON of an api.LegResult, or nil if that would be too large.
 func (o *outcome) encode() json.RawMessage {
 	r := api.LegResult{Stage: "pending", Status: hexutil.Uint64(o.receipt.Status), GasUsed: hexutil.Uint64(o.receipt.GasUsed), Logs: []api.PendingLog{}}
+	r.Type, r.From, r.To, r.CumulativeGasUsed = hexutil.Uint64(o.tx.Type()), o.leg.From, o.tx.To(), hexutil.Uint64(o.receipt.CumulativeGasUsed)
+	r.EffectiveGasPrice = (*hexutil.Big)(o.gasPrice.ToBig())
 	const logBytes = 600 // in JSON, without its data
 	bytes := 2 * o.revertBytes
 	for _, log := range o.receipt.Logs {
@@ -118,7 +120,8 @@ func (o *outcome) encode() json.RawMessage {
 		}
 	case o.failure != nil:
 		r.Error = o.failure.Error()
-	case o.tx.To() == nil:
+	}
+	if r.To == nil {
 		r.ContractAddress = &o.receipt.ContractAddress
 	}
 	encoded, _ := json.Marshal(r) // No field can fail to encode.

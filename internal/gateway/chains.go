@@ -33,6 +33,7 @@ func (g *gateway) knowingChains(method jsonrpc.Method) jsonrpc.Method {
 type chainRouter struct {
 	gateway *gateway
 	root    *jsonrpc.Server
+	isEarly bool // It serves /chain/{chain}/early instead.
 	// servers holds the http.Handler of each chain that has been asked for, by its index.
 	servers sync.Map
 }
@@ -42,9 +43,21 @@ func (router *chainRouter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if chain < 0 {
 		return
 	}
+	if router.isEarly && !router.gateway.node.Net.Current().Chains[chain].IsEVM() {
+		if ratelimit.Of(r.Context()).Charge(1) {
+			http.Error(w, "only an EVM chain has early results; leave out /early", http.StatusNotFound)
+		} else {
+			http.Error(w, refusal.RateLimited.Error(), http.StatusTooManyRequests)
+		}
+		return
+	}
 	server, exists := router.servers.Load(chain)
 	if !exists {
-		server, _ = router.servers.LoadOrStore(chain, router.gateway.chainServer(chain, router.root))
+		wallets := router.gateway.wallets.Server
+		if router.isEarly {
+			wallets = router.gateway.wallets.EarlyServer
+		}
+		server, _ = router.servers.LoadOrStore(chain, router.gateway.chainServer(chain, wallets(chain), router.root))
 	}
 	server.(http.Handler).ServeHTTP(w, r)
 }
@@ -65,9 +78,8 @@ func (g *gateway) chainOfPath(w http.ResponseWriter, r *http.Request) int {
 	return -1
 }
 
-// chainServer returns the handler of Ethereum's methods for one chain, and of Keelhaul's own.
-func (g *gateway) chainServer(chain int, root *jsonrpc.Server) http.Handler {
-	server := g.wallets.Server(chain)
+// chainServer returns the handler of a chain's server of Ethereum's methods, to which it adds Keelhaul's own.
+func (g *gateway) chainServer(chain int, server, root *jsonrpc.Server) http.Handler {
 	server.LoadShedder = g
 	server.Sockets, server.Poller = g.sockets, root.Poller
 	for name, method := range server.Ordered {

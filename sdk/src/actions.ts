@@ -302,6 +302,6 @@ function gatewayOf(transportUrl: unknown): string {
   if (typeof transportUrl !== 'string')
     throw new TypeError("the client's transport is not HTTP, so give keelhaulActions the gateways")
   const url = parseUrl(transportUrl)
-  url.pathname = url.pathname.replace(/\/chain\/[^/]+\/?$/, '/')
+  url.pathname = url.pathname.replace(/\/chain\/[^/]+(\/early)?\/?$/, '/')
   return url.href
 }

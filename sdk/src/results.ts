@@ -11,7 +11,7 @@ export type LegResult = {
   gasUsed: bigint
   /** They have no `blockHash`. viem's `parseEventLogs` reads them. */
   logs: Log[]
-  /** The contract that the leg has created. */
+  /** Set if the leg is a creation. */
   contractAddress?: Address
   /** Why the leg has failed, such as `out of gas`. */
   error?: string

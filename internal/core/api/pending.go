@@ -38,6 +38,12 @@ type LegResult struct {
 	GasUsed         hexutil.Uint64  `json:"gasUsed"`
 	Logs            []PendingLog    `json:"logs"`
 	ContractAddress *common.Address `json:"contractAddress,omitzero"`
+	// These too are as in Ethereum's receipt.
+	Type              hexutil.Uint64  `json:"type"`
+	From              common.Address  `json:"from"`
+	To                *common.Address `json:"to"`
+	EffectiveGasPrice *hexutil.Big    `json:"effectiveGasPrice"`
+	CumulativeGasUsed hexutil.Uint64  `json:"cumulativeGasUsed"`
 	// Error says why a leg has failed, in geth's words. RevertData is what its contract has returned then.
 	Error      string        `json:"error,omitzero"`
 	RevertData hexutil.Bytes `json:"revertData,omitempty"`

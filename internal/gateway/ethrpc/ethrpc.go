@@ -8,6 +8,7 @@
 // ethrpc.go lists the methods and relays the reads. send.go implements eth_sendRawTransaction, and sync.go implements
 // eth_sendRawTransactionSync. Each such call is one request, which only the book orders.
 // lookup.go implements eth_getTransactionByHash, filters.go the filters,
+// results.go reads the early results of an EVM chain, and early.go serves them to wallets.
 // subscribe.go implements eth_subscribe, and polls.go makes the reads with which wallets wait outlast an outage.
 package ethrpc
 
@@ -184,7 +185,7 @@ func (e *endpoint) server() *jsonrpc.Server {
 	return &jsonrpc.Server{
 		Methods: methods,
 		Ordered: map[string]jsonrpc.Ordered{
-			"eth_sendRawTransaction": e.sendRawTransaction, "eth_sendRawTransactionSync": e.sendRawTransactionSync,
+			"eth_sendRawTransaction": e.sendRawTransaction, "eth_sendRawTransactionSync": e.sendRawTransactionSync(false),
 			"eth_sendBundle": func(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 				return e.backend.SendBundle(ctx, params)
 			},

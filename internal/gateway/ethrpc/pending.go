@@ -112,14 +112,16 @@ func pendingAccount(p jsonrpc.Params) (address common.Address, isPending bool) {
 	return address, err == nil && namesPending(block)
 }
 
-// namesPending reports whether a block parameter is the tag "pending", by itself or in the object of EIP-1898.
-func namesPending(parameter json.RawMessage) bool {
+func namesPending(parameter json.RawMessage) bool { return namesTag(parameter, "pending") }
+
+// namesTag reports whether a block parameter is a tag, by itself or in the object of EIP-1898.
+func namesTag(parameter json.RawMessage, tag string) bool {
 	var block struct {
 		BlockNumber string
 		BlockHash   *common.Hash
 	}
 	isValid := json.Unmarshal(parameter, &block.BlockNumber) == nil || json.Unmarshal(parameter, &block) == nil
-	return isValid && block.BlockNumber == "pending" && block.BlockHash == nil
+	return isValid && block.BlockNumber == tag && block.BlockHash == nil
 }
 
 // A trial holds the parameters of a method that tries a transaction.

@@ -50,14 +50,16 @@ func (all *Endpoints) Results(ctx context.Context, legs []promise.Leg) []json.Ra
 	}
 	results := make([]json.RawMessage, len(legs))
 	for i, a := range awaited {
-		if a != nil {
-			results[i] = a.wait()
-		}
+		results[i] = a.wait()
 	}
 	return results
 }
 
+// wait returns the result, or nil if there is none in time. a may be nil.
 func (a *awaitedResult) wait() json.RawMessage {
+	if a == nil {
+		return nil
+	}
 	select {
 	case result := <-a.done:
 		return result

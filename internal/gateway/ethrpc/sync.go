@@ -31,9 +31,15 @@ const (
 	maxPollInterval = 500 * time.Millisecond
 )
 
-// sendRawTransactionSync implements eth_sendRawTransactionSync, of EIP-7966. It waits for the promise regardless of the
-// timeout, so a timeout error means that the transaction has a promise.
-func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
+// sendRawTransactionSync returns eth_sendRawTransactionSync, of EIP-7966. With isEarly it answers with an early receipt if it can.
+func (e *endpoint) sendRawTransactionSync(isEarly bool) jsonrpc.Ordered {
+	return func(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
+		return e.sendSync(ctx, params, isEarly)
+	}
+}
+
+// sendSync waits for the promise regardless of the timeout, so a timeout error means that the transaction has a promise.
+func (e *endpoint) sendSync(ctx context.Context, params []*fastjson.Value, isEarly bool) (jsonrpc.Start, error) {
 	timeout := InclusionTimeout(e.genesis, e.chain)
 	if len(params) == 2 {
 		timeout = readTimeout(params[1], timeout)
@@ -56,6 +62,13 @@ func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjso
 			if err != nil {
 				reply(nil, withNonceGapCode(err))
 				return
+			}
+			if isEarly {
+				if early := e.earlyReceipt(context.WithoutCancel(ctx), receipt, tx.Hash); early != nil {
+					early.KeelhaulReceipt = receipt
+					reply(early, nil)
+					return
+				}
 			}
 			reply(e.awaitInclusion(ctx, tx, receipt, deadline))
 		})

@@ -394,6 +394,7 @@ func (g *PortGuard) publicClient(r *http.Request, conn *conn) (c *Client, ok boo
 // hasRPCPath reports whether a request is for a path at which JSON-RPC is served.
 func (g *PortGuard) hasRPCPath(r *http.Request) bool {
 	name, isChain := strings.CutPrefix(strings.TrimSuffix(r.URL.Path, "/"), "/chain/")
+	name = strings.TrimSuffix(name, "/early")
 	// The router redirects a path with dots for a name, and takes no escaped slash for a separator.
 	isName := name != "" && name != "." && name != ".." && !strings.Contains(name, "/") && r.URL.RawPath == ""
 	return r.URL.Path == "/" || (g.isGateway && isChain && isName)
