@@ -6,6 +6,9 @@ import (
 	"bytes"
 	"errors"
 	"math/big"
+	"net/http"
+	"net/http/httptest"
+	"sync"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
@@ -53,5 +56,30 @@ func TestAnOversizedCallDoesNotReachTheBatch(t *testing.T) {
 	errs := sendTogether(m.pipeline(t), Call{Data: make([]byte, 1<<20)}, Call{})
 	if !errors.Is(errs[0], ErrTooLarge) || errs[1] != nil || len(m.offered) != 1 {
 		t.Errorf("got %v, and %d transactions were sent", errs, len(m.offered))
+	}
+}
+
+func TestABundlesNoncesAreAskedForAtOnce(t *testing.T) {
+	m := &market{minimum: flat(baseFee), suggested: baseFee}
+	var asked sync.Map
+	bothAsked := make(chan struct{})
+	release := sync.OnceFunc(func() { close(bothAsked) })
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && r.URL.Path != "/" {
+			asked.Store(r.URL.Path, true)
+			_, hasFerrow := asked.Load("/chain/ferrow")
+			if _, hasQuay := asked.Load("/chain/quay"); hasFerrow && hasQuay {
+				release()
+			}
+			<-bothAsked
+		}
+		m.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	defer release()
+	nonces := map[string]uint64{}
+	p := clientOf(server.URL).Pipeline(t.Context(), key)
+	if err := p.learnNonces([]Call{{Chain: "ferrow"}, {Chain: "quay"}, {Chain: "ferrow"}}, nonces); err != nil || len(nonces) != 2 {
+		t.Errorf("the nonces are %v: %v", nonces, err)
 	}
 }

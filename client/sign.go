@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
+	"golang.org/x/sync/errgroup"
 )
 
 // A draft is a call on its way to a signature.
@@ -24,21 +25,19 @@ type draft struct {
 
 // sign signs the calls of one request. It uses up a nonce for each call, or no nonce at all if it fails.
 func (p *Pipeline) sign(f *Future, nonces map[string]uint64) error {
-	taken := map[string]uint64{}
 	for _, call := range f.calls {
 		d, err := p.client.draft(p.ctx, call)
 		if err != nil {
 			return err
 		}
-		if _, known := nonces[call.Chain]; !known {
-			next, err := p.client.Nonce(p.ctx, call.Chain, p.address)
-			if err != nil {
-				return err
-			}
-			nonces[call.Chain] = next
-		}
-		d.nonce = nonces[call.Chain] + taken[call.Chain]
 		f.drafts = append(f.drafts, d)
+	}
+	if err := p.learnNonces(f.calls, nonces); err != nil {
+		return err
+	}
+	taken := map[string]uint64{}
+	for i, call := range f.calls {
+		f.drafts[i].nonce = nonces[call.Chain] + taken[call.Chain]
 		taken[call.Chain]++
 	}
 	if err := p.signAnew(f); err != nil {
@@ -46,6 +45,31 @@ func (p *Pipeline) sign(f *Future, nonces map[string]uint64) error {
 	}
 	for chain, count := range taken {
 		nonces[chain] += count
+	}
+	return nil
+}
+
+// learnNonces adds the calls' chains that are missing to nonces. It asks for all of them at once.
+func (p *Pipeline) learnNonces(calls []Call, nonces map[string]uint64) error {
+	var chains []string
+	for _, call := range calls {
+		if _, known := nonces[call.Chain]; !known && !slices.Contains(chains, call.Chain) {
+			chains = append(chains, call.Chain)
+		}
+	}
+	answers := make([]uint64, len(chains))
+	var questions errgroup.Group
+	for i, chain := range chains {
+		questions.Go(func() (err error) {
+			answers[i], err = p.client.Nonce(p.ctx, chain, p.address)
+			return err
+		})
+	}
+	if err := questions.Wait(); err != nil {
+		return err
+	}
+	for i, chain := range chains {
+		nonces[chain] = answers[i]
 	}
 	return nil
 }

@@ -81,6 +81,11 @@ export class Gateways {
     return this.turns.take(work)
   }
 
+  /** Whether `inTurn` would start its work at once. */
+  get hasSpareTurn(): boolean {
+    return this.turns.hasSpare
+  }
+
   /** Is `promiseAll` for one request, in a turn of its own. */
   async promise(request: TimedRequest, isNew = false): Promise<Receipt> {
     const [outcome] = (await this.inTurn(() => this.promiseAll([request], { areNew: isNew }))) as [Outcome<Receipt>]

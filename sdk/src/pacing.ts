@@ -35,6 +35,11 @@ export class Turns {
     return this.waiting.length > 0
   }
 
+  /** Whether a call would get its turn at once. */
+  get hasSpare(): boolean {
+    return this.running < this.limit
+  }
+
   /** Runs `work` in its turn. The work may wait for another turn only while it stands aside. */
   async take<T>(work: () => Promise<T>): Promise<T> {
     await this.enter()

@@ -183,11 +183,11 @@ export class Pipeline {
   /** Signs the calls of one request. It uses up a nonce for each call, or no nonce at all if it fails. */
   private async sign(queued: Queued): Promise<SignedRequest> {
     const { network, drafts } = await draftCalls(this.gateways, queued.calls)
-    const nonces = new Map<string, number>()
+    const nonces = await this.firstNonces(drafts.filter((_, i) => !queued.nonces?.[i]).map(({ chain }) => chain.name))
     for (const [i, draft] of drafts.entries()) {
       const replaced = queued.nonces?.[i]
       draft.rivals = replaced?.rivals
-      draft.nonce = replaced?.nonce ?? nonces.get(draft.chain.name) ?? (await this.firstNonce(draft.chain.name))
+      draft.nonce = replaced?.nonce ?? (nonces.get(draft.chain.name) as number)
       nonces.set(draft.chain.name, draft.nonce + 1)
     }
     const wanted = await this.gateways.absolute(queued.options, queued.calledMs, chainIdsOf(drafts))
@@ -209,6 +209,23 @@ export class Pipeline {
     const txs = await signDrafts(this.account, this.fees, request, floors)
     await request.onSigned?.({ ...structuredClone(request.absolute), txs: [...txs] })
     return txs
+  }
+
+  /**
+   * Is `firstNonce` for several chains, at once as far as the client has turns to spare. It leaves no question open, whose
+   * answer could change a later batch's count.
+   */
+  private async firstNonces(chains: string[]): Promise<Map<string, number>> {
+    let inOwnTurn: Promise<unknown> = Promise.resolve()
+    const answers = [...new Set(chains)].map((chain, i) => {
+      const ask = async () => [chain, await this.firstNonce(chain)] as const
+      if (i > 0 && this.gateways.hasSpareTurn) return this.gateways.inTurn(ask)
+      const answer = inOwnTurn.then(ask)
+      inOwnTurn = answer
+      return answer
+    })
+    await Promise.allSettled(answers)
+    return new Map(await Promise.all(answers))
   }
 
   /** Returns the nonce of a request's first call on a chain. */

@@ -10,8 +10,10 @@ import { serve } from './support.js'
 test("calls carry the headers of the client's transport, and a listed gateway gets only the API key", async (t) => {
   const seen: unknown[][] = []
   const serveNetwork = (result: unknown) =>
-    serve(t, ({ headers }, response) => {
-      seen.push([headers.authorization, headers['x-proxy']])
+    serve(t, ({ headers, method }, response) => {
+      // A slow call makes the client probe the other gateway. Such a probe counts only if it has what it should not.
+      const isCleanProbe = method === 'GET' && !headers['x-proxy'] && [apiKey, undefined].includes(headers.authorization)
+      if (!isCleanProbe) seen.push([headers.authorization, headers['x-proxy']])
       response.end(`[{"id":0,"result":${toJson(result)}}]`)
     })
   const listed = await serveNetwork([])

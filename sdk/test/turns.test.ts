@@ -30,6 +30,21 @@ test('a burst from many accounts takes turns', async (t) => {
   assert.ok(most <= 48, `${most} accounts signed at once`)
 })
 
+test("a bundle's nonces are asked for at once", async (t) => {
+  let [asked, release] = [0, () => {}]
+  const allAsked = new Promise<void>((resolve) => (release = resolve))
+  const nonce = async () => {
+    if (++asked === 3) release()
+    await allAsked
+    return 0n
+  }
+  const keelhaul = await clientOf(t, { eth_getTransactionCount: nonce })
+  const account = { ...signer, signTransaction: () => Promise.reject(new Error('the signer declines')) }
+  const calls = ['1', '2', '3', '1'].map((chain) => ({ chain, to: zeroAddress, tip: 0n }))
+  await assert.rejects(keelhaul.send({ account, calls, bind: false }), /the signer declines/)
+  assert.equal(asked, 3)
+})
+
 test('the client forgets accounts that have long been idle', async (t) => {
   const keelhaul = await clientOf(t, { eth_getTransactionCount: () => 0n })
   const account = { ...signer, signTransaction: () => Promise.reject(new Error('the old signer')) }
