@@ -34,6 +34,7 @@ These are the ranges of three runs on loopback, on four cores of a busy machine,
 So a call costs about what it did, and a connection far more. Three things follow from that:
 
 - A client that abandons its calls makes the gateway dial again. So a handshake runs in that client's turns.
+  It also outlasts its call, or abandoned ones pile up at a busy node ([bug 2300](bugs/README.md)).
 - A new connection counts against its address until its handshake ends, and an address gets 100. So at most 32 handshakes
   with one node are under way.
 - An idle connection is kept for 90 s, not 30.

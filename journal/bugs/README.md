@@ -1015,7 +1015,7 @@ The command removes the last three from a bug that is no longer open.
 | 2268 | [The dashboard is not found under a proxy's prefix](2268-dashboard-loses-a-proxys-prefix.md) | fixed |
 | 2280 | [A quiet subscription was cut behind a proxy](2280-a-quiet-subscription-dies-behind-a-proxy.md) | fixed |
 | 2281 | [An estimate without a block ignored its sender's promised call](2281-the-default-estimate-was-not-pending.md) | fixed |
-| 2300 | [A flood of costly reads can shut a bystander out of a chain's reads](2300-a-flood-of-reads-shuts-out-a-bystander.md) | open |
+| 2300 | [A flood of costly reads can shut a bystander out of a chain's reads](2300-a-flood-of-reads-shuts-out-a-bystander.md) | fixed |
 | 2320 | [A pause that was ordered while settlement was down had no note](2320-an-unconfirmed-pause-has-no-note.md) | fixed |
 | 2321 | [Without a leader, a backup could note a pause that had ended](2321-a-backup-notes-an-ended-pause-from-a-follower.md) | fixed |
 | 2360 | [After a renewal, Node.js and Python rejected the gateway](2360-renewed-certificate-fails-in-openssl.md) | fixed |

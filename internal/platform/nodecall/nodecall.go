@@ -19,8 +19,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
@@ -32,6 +30,8 @@ const (
 	// maxHandshakes bounds the handshakes under way with one node. Until its handshake has ended, a connection counts
 	// against the 100 that the receiver allows an address by default.
 	maxHandshakes = 32
+	// handshakeGrace is how long a handshake goes on after its request has ended.
+	handshakeGrace = 5 * time.Second
 	// idleTimeout is how long a connection is kept for later calls. The receiver keeps it for two minutes.
 	idleTimeout = 90 * time.Second
 	// firstPause and lastPause bound the pauses of DoRepeatable, which double. They add up to 1.3 s.
@@ -71,7 +71,7 @@ func clientOf(addressee string) *http.Client {
 		if role := c.network.Locate(name).Role; !isOfNetwork || role == "" || role == config.Gateway {
 			return nil
 		}
-		d := &dialler{c.identity, name, semaphore.NewWeighted(maxHandshakes)}
+		d := &dialler{c.identity, name, fairqueue.NewQueue(maxHandshakes)}
 		client, _ = c.clients.LoadOrStore(addressee, &http.Client{Transport: &http.Transport{
 			DialContext:         d.dial,
 			DialTLSContext:      d.dial,
@@ -96,7 +96,7 @@ func Dial(ctx context.Context, network *config.Network, name string) (net.Conn, 
 	if client := clientOf(network.Addressee(name)); client != nil {
 		dial = client.Transport.(*http.Transport).DialContext
 	}
-	return dial(context.WithValue(ctx, requestContextKey{}, ctx), "tcp", network.Locate(name).HTTP)
+	return dial(withDialOrder(ctx, 0), "tcp", network.Locate(name).HTTP)
 }
 
 // Do sends a request once. It is sent with the plain client if it is not between two nodes.
@@ -115,8 +115,7 @@ func Probe(request *http.Request, plain *http.Client) (*http.Response, error) {
 		return doAsPublic(request, plain)
 	}
 	ratelimit.NameClient(request)
-	ctx := request.Context()
-	return client.Do(request.WithContext(context.WithValue(ctx, requestContextKey{}, ctx)))
+	return client.Do(request.WithContext(withDialOrder(request.Context(), handshakeGrace)))
 }
 
 // DoRepeatable is Do for a request that is safe to repeat. Between two nodes, it sends the request again if the
@@ -147,37 +146,58 @@ func isRefusal(err error) bool {
 	return ok && !wasCut && (failed.Op == "dial" || failed.Op == "remote error")
 }
 
-// requestContextKey is the key of the context of the request for which a connection is dialled.
-type requestContextKey struct{}
+// A dialOrder has the context of the request for which a connection is dialled, and says for how long the handshake may
+// outlast that.
+type dialOrder struct {
+	request context.Context
+	grace   time.Duration
+}
+
+type dialOrderKey struct{}
+
+// withDialOrder returns the context for a request that may need a dialler.
+func withDialOrder(request context.Context, grace time.Duration) context.Context {
+	return context.WithValue(request, dialOrderKey{}, dialOrder{request, grace})
+}
 
 // A dialler opens the connections to one node.
 type dialler struct {
 	identity   *config.Identity
 	node       string
-	handshakes *semaphore.Weighted
+	handshakes *fairqueue.Queue
 }
 
-// dial ends with its request. By default net/http goes on dialling, and a silent node would collect abandoned dials.
-func (d *dialler) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	ctx = ctx.Value(requestContextKey{}).(context.Context)
-	if err := d.handshakes.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer d.handshakes.Release(1)
-	raw, err := new(net.Dialer).DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	// A client that abandons its calls makes this node dial again and again, so a handshake takes that client's turns.
+// dial opens a connection. A client that abandons its calls makes this node dial again and again, so a handshake takes that
+// client's turns, and its share of maxHandshakes.
+func (d *dialler) dial(ctx context.Context, network, address string) (conn net.Conn, err error) {
+	order := ctx.Value(dialOrderKey{}).(dialOrder)
+	ctx = order.request
 	task := fairqueue.Of(ctx).Fork()
-	task.Resume()
 	defer task.End()
+	err = d.handshakes.Do(fairqueue.With(ctx, task), func() error {
+		var raw net.Conn
+		// Connecting ends with the request. By default net/http goes on, and a silent node would collect abandoned dials.
+		task.Wait(func() { raw, err = new(net.Dialer).DialContext(ctx, network, address) })
+		if err == nil {
+			conn, err = d.shakeHands(order, raw, task)
+		}
+		return err
+	})
+	return conn, err
+}
+
+// shakeHands may outlast its request, and the connection then serves a later one. The receiver works on a handshake even if it
+// has been abandoned. So on a busy node, new ones would pile up until none ended within the time of its request.
+func (d *dialler) shakeHands(order dialOrder, raw net.Conn, task *fairqueue.Task) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(order.request))
+	defer cancel()
+	defer context.AfterFunc(order.request, func() { time.AfterFunc(order.grace, cancel) })()
 	settings := d.identity.TLS()
 	settings.ServerName = d.node
 	conn := tls.Client(turnTakingConn{raw, task}, settings)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()
-		return nil, &net.OpError{Op: "dial", Net: network, Addr: raw.RemoteAddr(), Err: err}
+		return nil, &net.OpError{Op: "dial", Net: "tcp", Addr: raw.RemoteAddr(), Err: err}
 	}
 	return conn, nil
 }

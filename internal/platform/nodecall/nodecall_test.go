@@ -2,6 +2,8 @@ package nodecall
 
 import (
 	"bytes"
+	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -142,6 +144,28 @@ func TestOnlyARepeatableCallIsSentAgainWhenItsConnectionEnds(t *testing.T) {
 		t.Errorf("a call that is not repeatable arrived %d times, and ended with %v", served.Load(), err)
 	}
 	if err := askOracle(t, DoRepeatable, network); err != nil {
+		t.Error(err)
+	}
+}
+
+// Guarantees: G44.
+func TestAHandshakeOutlastsACallThatIsAbandoned(t *testing.T) {
+	network, listener := becomeGateway(t)
+	ctx, abandon := context.WithCancel(t.Context())
+	defer abandon()
+	var call sync.WaitGroup
+	call.Go(func() {
+		Do(must(http.NewRequestWithContext(ctx, http.MethodGet, network.CallURL("oracle")(), nil)), http.DefaultClient)
+	})
+	settings := must(network.Identity("oracle")).TLS()
+	settings.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		abandon()
+		call.Wait()
+		return nil, nil
+	}
+	conn := tls.Server(must(listener.Accept()), settings)
+	defer conn.Close()
+	if err := conn.Handshake(); err != nil {
 		t.Error(err)
 	}
 }

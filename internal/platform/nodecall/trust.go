@@ -1,7 +1,6 @@
 package nodecall
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"net/http"
@@ -10,9 +9,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/process"
 )
@@ -88,14 +86,13 @@ func retryAsOperator(request *http.Request, failure error) (*http.Response, erro
 		if err != nil {
 			break
 		}
-		ctx := request.Context()
-		request = request.Clone(context.WithValue(ctx, requestContextKey{}, ctx))
+		request = request.Clone(withDialOrder(request.Context(), 0))
 		if request.GetBody != nil {
 			if request.Body, err = request.GetBody(); err != nil {
 				return nil, err
 			}
 		}
-		d := &dialler{identity, node.Name, semaphore.NewWeighted(1)}
+		d := &dialler{identity, node.Name, fairqueue.NewQueue(1)}
 		return (&http.Client{Transport: &http.Transport{DialTLSContext: d.dial, DisableKeepAlives: true}}).Do(request)
 	}
 	return nil, failure
