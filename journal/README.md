@@ -108,9 +108,12 @@ A few terms recur:
 - [standbys.md](standbys.md): Both nodes of a chain seal, with no election. Gateways hold requests while a lone one restarts.
 - [eras.md](eras.md): Settlement issues the sequencers' eras, and an override starts an empty log.
 - [waits-tried.md](waits-tried.md): Seven prototypes that end a wait were dropped as unsafe or unfinished.
-- [silent-witnesses.md](silent-witnesses.md): No election passes over a silent witness without a proof or a waiver.
+- [silent-witnesses.md](silent-witnesses.md): Why no election passed over a silent witness, before there were intact majorities.
 - [intact-majority.md](intact-majority.md): An anchor that is written beside the log, with the entries of each write, lets an
   intact majority restart by itself. Written after the log, it saves 82 MB/s and costs a receipt 1 ms.
+  intact majority restart by itself. It is modelled, and not yet built.
+- [witnesses.md](witnesses.md): Restarted sequencers and members hear most of their witnesses in one way, and stop if one returns
+  and knows better.
 - [one-bad-chain.md](one-bad-chain.md): Restarted sequencers with intact anchors do without silent chains, and believe a
   single chain as far as it has a proof.
 - [pauses-have-one-writer.md](pauses-have-one-writer.md): Every tool that can pause a chain notes that for a recovery.

@@ -1,7 +1,7 @@
 # A silent witness may know more
 
 **Decided:** restarted replicas pass over a witness only with a proof that it cannot matter, or on a waiver. No
-signature leaves before an anchor has its promise.
+signature leaves before an anchor has its promise. That still holds without an intact majority; [witnesses.md](witnesses.md) has the rest.
 
 ## The problem
 

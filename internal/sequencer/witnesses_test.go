@@ -98,6 +98,18 @@ func TestRolledBackSequencersPassOverNoSilentChain(t *testing.T) {
 }
 
 // Guarantees: G4, G35.
+func TestAChainThatIsOnlyALittleLaterThanTheOthersIsHeard(t *testing.T) {
+	c, restore := loseSecondPromise(t)
+	restore(anchorsGoBack)
+	c.silence("ferrow")
+	c.run(300 * time.Millisecond)
+	c.silence()
+	if c.run(time.Second); slices.ContainsFunc(c.replicas, func(r *replica) bool { return r.Replica.Leader() != "" }) {
+		t.Error("the sequencers have elected a leader, and a newer disk would no longer win")
+	}
+}
+
+// Guarantees: G4, G35.
 func TestAChainThatReturnsWithALostPromiseStopsTheSequencers(t *testing.T) {
 	for _, isLost := range []bool{false, true} {
 		c, restore := loseSecondPromise(t)

@@ -47,6 +47,8 @@ func (h hashes) HashOf(height uint64) (common.Hash, bool) {
 	return hash, isKnown
 }
 
+var aMinuteLater = time.Time{}.Add(time.Minute)
+
 // forged is the only height whose attestations are not genuine.
 const forged = 99
 
@@ -62,6 +64,7 @@ func newTestWitnesses(names string, isIntact bool) (*witnesses, *restartedLog) {
 	isGenuine := func(a *protocol.Attestation) bool { return a.Height != forged }
 	w := newWitnesses(log, topology, func() *genesis.Genesis { return rules }, isGenuine, hashes{10: {10}})
 	w.Follow(time.Time{})
+	w.Follow(aMinuteLater)
 	return w, log
 }
 
@@ -160,7 +163,7 @@ func TestAWitnessThatReturnsAndKnowsBetterStopsAMember(t *testing.T) {
 		w.hear("o2", protocol.Seen{Ticket: 1})
 		w.compare(10)
 		log.ticket = 0
-		w.Follow(time.Time{})
+		w.Follow(aMinuteLater)
 		w.hear(c.from, c.seen)
 		if w.checkEnd(w.compare(10), 12); (w.contradiction != nil) != c.stops {
 			t.Errorf("%s: %v", name, w.contradiction)
@@ -177,7 +180,7 @@ func TestAMembersOwnWaiverHoldsThroughItsPeersRestarts(t *testing.T) {
 		t.Error("the waivers do not hold")
 	}
 	log.ticket = 3
-	if w.Follow(time.Time{}); w.outcome(10) != waits {
+	if w.Follow(aMinuteLater); w.outcome(10) != waits {
 		t.Error("the operator's waiver holds for a second election")
 	}
 	if w.Waive("o1"); w.outcome(10) != elects {

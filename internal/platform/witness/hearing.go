@@ -4,7 +4,7 @@
 // know of that, and they are the witnesses. Package voting says how many must agree. This package keeps what they say:
 //
 //   - Each question has a ticket, which stands for the processes of the voters. Only an answer that echoes it shows that its
-//     witness knows nothing more, since an earlier one may be from before the loss. No answer expires, and no wait times out.
+//     witness knows nothing more, since an earlier one may be from before the loss. No answer expires, and no timer stands in for one.
 //   - A witness that is believed can object with any report. A chain is believed only with a proof. Its bare claim to know
 //     more counts as silence.
 //   - An election may pass over silent witnesses. The role checks each when it returns, and stops if it knows better.
@@ -23,6 +23,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/voting"
 )
+
+// lateAnswerWait is how long an election that could do without some witnesses still waits for them. It proves nothing. It only
+// lets a witness that runs object in time, although others are quicker, and so is longer than tellInterval.
+const lateAnswerWait = 350 * time.Millisecond
 
 // A Point is a place in a history: an entry of the sequencers' log, or a Block of the record.
 type Point = protocol.Basis
@@ -59,6 +63,9 @@ type Hearing struct {
 	ticket uint64           // that of the election that is under way, or 0
 	claims map[string]Point // by witness, the furthest that it has answered to that ticket
 	waived map[string]bool
+	// beganAt is when the election had its first ticket. isEarly holds for lateAnswerWait from then on.
+	beganAt time.Time
+	isEarly bool
 	// passedOver has the witnesses without which the last election was held, until each has been checked.
 	passedOver map[string]bool
 
@@ -87,6 +94,10 @@ func (h *Hearing) Follow(now time.Time) (isAsking bool) {
 	case !trust.TooFewTrusted:
 		h.begin(0)
 	case !hasLeader && trust.Incarnations != 0:
+		if h.ticket == 0 {
+			h.beganAt = now
+		}
+		h.isEarly = now.Sub(h.beganAt) < lateAnswerWait
 		h.begin(trust.Incarnations)
 		return true
 	}
@@ -160,7 +171,7 @@ func (h *Hearing) NoteChecked(name string) { delete(h.passedOver, name) }
 
 // A Verdict is what the witnesses say of one log.
 type Verdict struct {
-	// Witnesses is for raftlog.Advice.
+	// Witnesses is for raftlog.Advice, whose LogInDoubt must also be set unless the Verdict Agrees.
 	Witnesses []voting.Witness
 	// Objector is a witness that is believed, and knows more than the log, or "".
 	Objector string
@@ -196,6 +207,8 @@ func (h *Hearing) Judge(end Point, isNew bool) (v Verdict) {
 		w := &v.Witnesses[i]
 		switch hasVoice := n.Kind != voting.OwnNode; {
 		case w.HasAnswered && !w.KnowsMore:
+		case h.isEarly && !w.HasAnswered:
+			v.Awaited = append(v.Awaited, n.Name)
 		case isNew && hasVoice && lacking == 0:
 			w.HasAnswered, w.KnowsMore = true, false
 		case !isIntact || (hasVoice && lacking > 0):

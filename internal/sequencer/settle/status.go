@@ -221,12 +221,6 @@ func (v *View) BookCountsOnLostEscrow() bool {
 	return isStale && v.status.Escrow.Lt(&escrow)
 }
 
-// HasRecentStatus reports whether the settlement status is that of the newest block, or of the one before.
-func (v *View) HasRecentStatus(now time.Time) bool {
-	blockTime := time.Duration(v.network.Genesis.SettlementBlockMs) * time.Millisecond
-	return v.status != nil && timing.Elapsed(v.statusAt, now) < 2*blockTime
-}
-
 // LastOpenable returns the last block at which a block window can open a chain until more of its blocks are final.
 func (v *View) LastOpenable(chain int) promise.BlockNumber {
 	return protocol.LastOpenable(v.network.Current(), chain, v.status.Chains[chain].Final)

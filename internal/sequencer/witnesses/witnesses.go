@@ -134,7 +134,7 @@ func (w *Guard) Consult(now time.Time) raftlog.Advice {
 		advice.Term = max(advice.Term, era.FirstTerm())
 	}
 	advice.Ticket, advice.Witnesses = w.hearing.Ticket(), verdict.Witnesses
-	advice.LogInDoubt = !isIssued || w.replica.Term() < era.FirstTerm()
+	advice.LogInDoubt = !verdict.Agrees() || !isIssued || w.replica.Term() < era.FirstTerm()
 	return advice
 }
 
