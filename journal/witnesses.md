@@ -28,17 +28,20 @@ or oracle kept all chains down until `admin waive` (bugs 24, 1588 and 1850). Eac
 and knows better can lose a race: an oracle reports every 250 ms, and the chains answer within 50. The network would stop afterwards, but
 with a number signed twice. So an election also waits that long for the rest. It needs most voices however long they take.
 
+That wait uncovered a split vote. Two replicas both held a majority of pre-votes, and both went on when it ended, which cost the members
+another 500 ms. A campaign that is held up now gives way to the next rival with as good a log.
+
 ## Results
 
 `workloads/power.json`, shortened to three power cuts in 58 s, at 40,000 requests a second on 18 cores of a shared machine. The times are from
 the start of the processes to the first receipt. No promise broke, and the audits were clean.
 
-| Missing after the cut | Data in memory | On a disk that others had saturated | In memory, with the wait of 350 ms |
-| --- | --- | --- | --- |
-| A node of each role | 1.35 s | 1.79 s | @1 |
-| A zone | 1.11 s | 1.95 s | @2 |
-| A third of the chains | 1.31 s | **3.26 s** | @3 |
-| Nothing, three times | 0.85, 1.51, 1.15 s | | |
+| Missing after the cut | Data in memory | On a disk that others had saturated | In memory, with the wait of 350 ms | And without split votes |
+| --- | --- | --- | --- | --- |
+| A node of each role | 1.35 s | 1.79 s | 2.43 s | 1.73 s |
+| A zone | 1.11 s | 1.95 s | 2.15 s | 1.47 s |
+| A third of the chains | 1.31 s | **3.26 s** | 1.49 s | 1.45 s |
+| Nothing, three times | 0.85, 1.51, 1.15 s | | | |
 
 In the run that missed 3 s, fsyncs stalled for up to 1.9 s. The sequencers took 1.2 to 1.8 s to load their books, and the new leader handed
 over at once. The election itself took 0.4 s. About half of each other time is the start of the processes.

@@ -36,5 +36,6 @@ func (r *Replica) Advise(advice Advice) {
 	r.advanceTerm(advice.Term)
 	if r.tally.delayed && !advice.LogInDoubt {
 		r.recountVotes()
+		r.processReady() // A campaign that goes on now has a vote to write, and must not begin anew at the next Tick.
 	}
 }

@@ -163,13 +163,15 @@ func (r *Replica) electionAwaitsDisks() bool {
 
 // yields reports whether m grants a pre-vote for a campaign that this replica has left to a rival. Two replicas that
 // campaign within one link's delay would grant each other's pre-votes, and then split the vote. But each gets the other's
-// request before the other's grant, so the one whose turn comes later can give up.
+// request before the other's grant, so the one whose turn comes later can give up. A campaign that a doubt holds up gives
+// way to any rival with as good a log, because both would go on at the same moment.
 func (r *Replica) yields(m *pb.Message, standing voting.Standing) bool {
-	if m.GetType() == pb.MsgPreVote && m.GetTerm() > r.Term() && r.trusted && standing == voting.Trusted {
+	isRival := standing != voting.Suspect && (standing == r.standing() || r.tally.delayed)
+	if m.GetType() == pb.MsgPreVote && m.GetTerm() > r.Term() && isRival {
 		last := r.lastEntry()
-		order := cmp.Or(cmp.Compare(m.GetLogTerm(), last.Term), cmp.Compare(m.GetIndex(), last.Index),
-			cmp.Compare(r.timer.Rank(r.Self), r.timer.Rank(r.Members[m.GetFrom()-1])))
-		r.hasYielded = r.hasYielded || order > 0
+		byLog := cmp.Or(cmp.Compare(m.GetLogTerm(), last.Term), cmp.Compare(m.GetIndex(), last.Index))
+		isLater := r.tally.delayed || r.timer.Rank(r.Self) > r.timer.Rank(r.Members[m.GetFrom()-1])
+		r.hasYielded = r.hasYielded || byLog > 0 || (byLog == 0 && isLater)
 	}
 	return r.hasYielded && m.GetType() == pb.MsgPreVoteResp && !m.GetReject()
 }
