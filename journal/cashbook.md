@@ -51,6 +51,7 @@ block asks for one, and the next block waits for it. For a million balances it h
 | A look-up and three allocations for each row | 2.3 s |
 | Rows appended in place | 1.4 s |
 | Also sorted by the addresses' first eight bytes | 1.0 s |
+| [Kept sorted, and hashed with SHA-256](cost-behind-the-receipt.md#the-ledgers-balances) | 0.13 s |
 
 ## Other choices
 

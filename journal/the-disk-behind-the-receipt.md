@@ -45,6 +45,8 @@ at 0.4% of all. That begins when the first segments leave the cache, about 10 s 
 A scrubber now reads one log record or 128 KiB at a time, and first asks the kernel for exactly that range, which starts no readahead. So does any read of a part of an
 uncached record, which a client's look-up could otherwise turn into 8 MiB. We kept readahead for whole records, because a rebuild reads them in order.
 
+The same trace then showed 1,415 reads of 89 kB on average, and none of 256 KiB or more. We did not time the gain in receipts' latency by itself.
+
 With 64 chains each member scrubbed 64 MiB a second, and so did the chains together. They now share the rate of six chains.
 
 ## Wrong guesses
