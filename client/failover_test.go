@@ -67,9 +67,9 @@ func TestAGatewayIsNotSilentWhileNoOtherDoesBetter(t *testing.T) {
 }
 
 func TestWhichGatewayLimps(t *testing.T) {
-	type way struct{ ToGatewayMs, ToLeaderMs time.Duration }
+	type way struct{ ToGatewayMs, ToLeaderMs int }
 	of := func(w way) rpcclient.Way {
-		return rpcclient.Way{ToGateway: w.ToGatewayMs * time.Millisecond, ToLeader: w.ToLeaderMs * time.Millisecond}
+		return rpcclient.Way{ToGateway: time.Duration(w.ToGatewayMs) * time.Millisecond, ToLeader: time.Duration(w.ToLeaderMs) * time.Millisecond}
 	}
 	for _, c := range readCases[struct {
 		About      string

@@ -40,14 +40,14 @@ func underLoad(t *testing.T, o devnet.Options) *loadedNetwork {
 }
 
 // busyUnderLoad does what underLoad does, for a test that needs more cores.
-func busyUnderLoad(t *testing.T, o devnet.Options) *loadedNetwork {
+func busyUnderLoad(t *testing.T, o devnet.Options, benchFlags ...string) *loadedNetwork {
 	t.Parallel()
 	harness.TakeCores(t, harness.BusyNetwork)
-	return startUnderLoad(t, o)
+	return startUnderLoad(t, o, benchFlags...)
 }
 
 // startUnderLoad does what underLoad does, for a test that is parallel already.
-func startUnderLoad(t *testing.T, o devnet.Options) *loadedNetwork {
+func startUnderLoad(t *testing.T, o devnet.Options, benchFlags ...string) *loadedNetwork {
 	w, err := workload.Load(backgroundWorkload)
 	check(t, err)
 	rules := o.Genesis
@@ -60,18 +60,19 @@ func startUnderLoad(t *testing.T, o devnet.Options) *loadedNetwork {
 	s := &loadedNetwork{Network: harness.Start(t, o), t: t, output: t.TempDir()}
 	s.gateway = connect(t, s.Gateway(1))
 	s.account = s.gateway.newAccount()
-	s.startLoad(harness.Binary, backgroundWorkload, s.Config.Dir)
+	s.startLoad(harness.Binary, backgroundWorkload, s.Config.Dir, benchFlags...)
 	return s
 }
 
 // startLoad starts the bench of the given binary, and returns once it reports its progress.
-func (s *loadedNetwork) startLoad(binary, workload, configDir string) {
+func (s *loadedNetwork) startLoad(binary, workload, configDir string, benchFlags ...string) {
 	t := s.t
 	log, err := os.Create(filepath.Join(s.output, "bench.log"))
 	check(t, err)
 	defer log.Close()
 	s.bench = command(t, binary, "bench", "--workload", workload, "--config", configDir, "--dir", s.output,
 		"--report", filepath.Join(s.output, "report.json"))
+	s.bench.Args = append(s.bench.Args, benchFlags...)
 	s.bench.Stdout, s.bench.Stderr = log, log
 	check(t, s.bench.Start())
 	s.awaitText(log.Name(), "receipts/s")

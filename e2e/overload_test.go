@@ -120,7 +120,7 @@ func TestInOverloadTheFloodIsRefusedAndOthersAreServed(t *testing.T) {
 		for i := range g.Chains {
 			g.Chains[i].GasLimit = 250_000_000
 		}
-	}})
+	}}, "--stay") // The light clients must be served at the flooded gateway itself.
 	flood := startLargeFlood(t, []*gateway{s.gateway}, 4, 16, 4)
 	harness.Eventually(t, "the flood is refused", func() error {
 		return expect(flood.shed.Load() > 0, "%d were decided", flood.decided.Load())

@@ -29,6 +29,7 @@ type benchCmd struct {
 	Program  string    `xor:"network" type:"existingfile" placeholder:"F" help:"Start the nodes from this keelhaul program. If the file is replaced, each node changes at its next restart."`
 	Share    string    `default:"1/1" placeholder:"I/N" help:"With --config, divide the senders into N shares, and send the load of share I. keelhaul audit joins the N histories."`
 	Start    time.Time `placeholder:"TIME" help:"When the load begins, such as 2030-01-02T15:04:05Z. All shares need the same time."`
+	Stay     bool      `help:"Keep clients at a gateway that limps, so that they leave only a dead or silent one."`
 	reportFiles
 }
 
@@ -68,7 +69,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 
 // options checks the flags, loads the workload, and creates the directories for the reports.
 func (c *benchCmd) options() (o bench.Options, err error) {
-	o = bench.Options{Start: c.Start, Progress: os.Stdout}
+	o = bench.Options{Start: c.Start, Stay: c.Stay, Progress: os.Stdout}
 	_, err = fmt.Sscanf(c.Share, "%d/%d", &o.Share, &o.Shares)
 	if err != nil || o.Share < 1 || o.Share > o.Shares {
 		return o, errors.New("give --share as I/N, with I from 1 to N")

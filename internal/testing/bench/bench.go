@@ -68,6 +68,8 @@ type Options struct {
 	Share, Shares int
 	// Enough ends the load early, once it holds a signal. The run still waits for its verdicts.
 	Enough <-chan os.Signal
+	// Stay keeps the clients at a gateway that limps.
+	Stay bool
 	// History is the new directory that the history is written to.
 	History string
 	// Progress receives the lines that show how the run goes.
@@ -154,7 +156,7 @@ func (s *runner) prepare(ctx context.Context) (err error) {
 	}
 	s.printf("Making %d accounts, and connecting to %d gateways.", s.Workload.Accounts, len(gateways))
 	s.generator = load.New(s.run, gateways, fmt.Sprint(s.Workload.Seed, "@", labelTime.UnixNano()))
-	s.generator.Enough = s.Enough
+	s.generator.Enough, s.generator.Stay = s.Enough, s.Stay
 	for i, c := range s.run.Genesis.Chains {
 		if s.Workload.Chains[c.Name].Engine == genesis.EVM {
 			s.printf("Deploying a token on %s, and funding its holders.", c.Name)

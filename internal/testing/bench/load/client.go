@@ -261,7 +261,7 @@ func (c *client) checkTimeouts(ctx context.Context, now history.Time) {
 	case gateway != c.own:
 		c.returnIfDue(ctx, gateway)
 	}
-	if conn != nil {
+	if conn != nil && !c.Stay {
 		c.noteWait(gateway, waited.Duration())
 		c.leaveIfLimping(ctx, conn, gateway)
 	}

@@ -42,6 +42,8 @@ const (
 type Generator struct {
 	// Enough ends the arrivals early, once it holds a signal.
 	Enough <-chan os.Signal
+	// Stay keeps the clients at a gateway that limps.
+	Stay bool
 	// Lasted is how long the arrivals went on. It is valid once Run has returned.
 	Lasted time.Duration
 
