@@ -1,0 +1,64 @@
+package forwarder
+
+import (
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder/forwardertest"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// Guarantees: G22.
+func TestAHeldReceiptLeavesOnlyOnTheWordOfItsLeader(t *testing.T) {
+	bundle := &promise.Promise{Deadline: 30, Legs: []promise.Leg{{ChainID: 1, BlockNumber: 5, Position: 2}, {ChainID: 2, BlockNumber: 7}}}
+	receipt := protocol.Outcome{Statement: wire.AppendStatement(nil, bundle)}
+	delivered := func(epoch promise.Epoch, height uint64, next promise.Position) *protocol.Delivered {
+		return &protocol.Delivered{Epoch: epoch, SettlementHeight: height, Chains: []protocol.DeliveredLegs{
+			{ChainID: 1, End: protocol.Cursor{Block: 5, Next: next}}, {ChainID: 2, End: protocol.Cursor{Block: 8}},
+		}}
+	}
+	answer := func(h *harness, mayBeUndelivered bool) {
+		last := h.sent[len(h.sent)-1]
+		m := forwardertest.Answer(last.message.(*protocol.Submit))
+		m.Outcomes[0], m.MayBeUndelivered = receipt, mayBeUndelivered
+		h.receive(last.peer, m)
+	}
+	for name, c := range map[string]struct {
+		events func(*harness)
+		want   string
+	}{
+		"both chains have their legs": {func(h *harness) { answer(h, true); h.receive("a", delivered(1, 9, 3)) }, "a receipt"},
+		"the word came first":         {func(h *harness) { h.receive("a", delivered(1, 9, 3)); answer(h, true) }, "a receipt"},
+		"one lacks its leg":           {func(h *harness) { answer(h, true); h.receive("a", delivered(1, 30, 2)) }, "nothing"},
+		"the deadline has passed":     {func(h *harness) { answer(h, true); h.receive("a", delivered(1, 31, 2)) }, "a receipt"},
+		"another epoch's word":        {func(h *harness) { answer(h, true); h.receive("a", delivered(2, 9, 3)) }, "nothing"},
+		"a leader of release 5":       {func(h *harness) { answer(h, false) }, "a receipt"},
+		"a successor of release 5": {func(h *harness) {
+			answer(h, true)
+			h.receive("b", forwardertest.LeaderHeartbeat(2))
+			answer(h, false)
+		}, "a receipt"},
+		"an override": {func(h *harness) {
+			answer(h, true)
+			h.receive("b", &protocol.Heartbeat{Epoch: 2, Leading: true, Log: 2})
+			h.receive("b", delivered(2, 9, 3))
+		}, refusal.OutcomeUnknown.String()},
+	} {
+		h := newHarness()
+		h.AwaitedChains = func(uint64) protocol.ChainFilter { return protocol.ChainFilterOf(1) | protocol.ChainFilterOf(2) }
+		h.receive("a", forwardertest.LeaderHeartbeat(1))
+		h.submit(1, 0)
+		c.events(h)
+		got := "nothing"
+		if outcome, hasEnded := h.results[0]; len(outcome.Statement) > 0 {
+			got = "a receipt"
+		} else if hasEnded {
+			got = outcome.Refusal.String()
+		}
+		if got != c.want {
+			t.Errorf("%s: the client gets %s, and not %s", name, got, c.want)
+		}
+	}
+}
