@@ -248,7 +248,7 @@ We planted 27 bugs, one at a time. The storms are good at the disks, and poor at
 
 | Found by | Planted bug |
 | --- | --- |
-| The 24 storms of each run (how many of them) | The log need not reach the anchor (22); a lost anchor is intact (5); no mark (22); no redo (15); the anchor goes ahead without its entries (10); only the last process is kept (23); disowning leaves no mark (1) |
+| 24 storms (how many of them) | The log need not reach the anchor (22); a lost anchor is intact (5); no mark (22); no redo (15); the anchor goes ahead without its entries (10); only the last process is kept (23); disowning leaves no mark (1) |
 | Scripted tests of replicas | What is owed is ignored; a lost anchor owes nothing; no holders; no counts of writes; a disowned anchor counts; every process is kept; the first commit is early; no stepping down without it; no ticket; the mark goes before the upgrade |
 | Tests of the files, which cut the power before every change | No vote in the anchor; no lowering; one slot; no second write; no sync at a start |
 | Nothing, until we wrote a test for it | A suspect's vote clears it; a known commit is ignored; the first commit skips a barrier; the name is offered to an unheard peer; the redo is not synced |

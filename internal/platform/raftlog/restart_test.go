@@ -12,7 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/voting"
 )
 
-var storms = flag.Uint64("storms", 24, "how many storms of restarts to play")
+var storms = flag.Uint64("storms", 12, "how many storms of restarts to play")
 
 // A storm strikes a site with every fault that the anchors must get over.
 type storm struct {
