@@ -236,7 +236,8 @@ func (p *Proposer) adjustCommitMargin(now time.Time, source Proposal, late bool)
 	}
 	staysSlow := source.placesAnew || (isVerySlow && followsVerySlow)
 	allowedCommit := took * 3 / 2 // The next commit may take 1.5 times as long as this one.
-	enough := max(allowedCommit-timing.CommitAllowance, 0)
+	// This commit may have found the disks idle, and the next may wait for the write before it.
+	enough := max(allowedCommit-timing.CommitAllowance, min(p.marginForDisks(), maxCommitMargin))
 	if took <= maxCommitMargin {
 		enough = min(enough, maxCommitMargin) // Block windows that were closed open again.
 	}
@@ -259,8 +260,13 @@ func (p *Proposer) adjustCommitMargin(now time.Time, source Proposal, late bool)
 // AllowForLinks raises the commit margin at once to what slow links need, and slow disks for the write in progress and
 // the entry's own. To learn that from late entries would take several more commits.
 func (p *Proposer) AllowForLinks() {
-	forDisks := max(2*p.replica.Timing().WriteTime-timing.CommitAllowance, 0)
-	p.commitMargin = max(p.commitMargin, min(p.marginForLinks()+forDisks, maxCommitMargin))
+	p.commitMargin = max(p.commitMargin, min(p.marginForLinks()+p.marginForDisks(), maxCommitMargin))
+}
+
+// marginForDisks returns the commit margin that leaves time for the write in progress, the entry's own, and a quarter
+// of one to spare.
+func (p *Proposer) marginForDisks() time.Duration {
+	return max(p.replica.Timing().WriteTime*9/4-timing.CommitAllowance, 0)
 }
 
 // marginForLinks returns the commit margin that leaves a round trip for the commit, one for the permit, and one to spare.

@@ -6,7 +6,7 @@ import (
 )
 
 func TestAPauseExcusesNoPromiseThatWasStillUndecided(t *testing.T) {
-	for seed := range uint64(50) {
+	for seed := range uint64(1000) { // About one seed in thirty has such a pause.
 		w := newWorldOf([]scenario{allPaused}, seed, nil)
 		report(t, seed, w.play())
 		for _, pause := range w.judge.pauses {
