@@ -178,10 +178,13 @@ func (c *Checker) run(ctx context.Context) {
 			}
 		}
 		c.confirmSenders(frames)
+		isAwaited := false
 		for _, f := range frames {
-			if check := f.check; check.End(c.finish(f)) {
-				c.node.Wake()
-			}
+			check := f.check
+			isAwaited = check.End(c.finish(f)) || isAwaited
+		}
+		if isAwaited { // This thread is awake, so it runs the event loop itself.
+			c.node.Do(func(time.Time) {})
 		}
 	}
 }
