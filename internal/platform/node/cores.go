@@ -12,9 +12,9 @@ import (
 // leastCoresToDivide is the size of a host below which a third of it would be too little for the sequencers.
 const leastCoresToDivide = 30
 
-// divideCores keeps the sequencers on a third of a large host that runs the whole network, and the other nodes on the
-// rest. In a virtual machine a woken thread often waits for a busy core although others are idle, and a request wakes
-// the sequencers' threads many times (journal/pipeline.md).
+// divideCores divides a large host that runs the whole network. The sequencers get a third of it, and the gateways the
+// rest, of which they have a third of the host to themselves. In a virtual machine a woken thread often waits for a busy
+// core although others are idle, and a request wakes the threads of those two roles many times (journal/entry-pace.md).
 func (n *Node) divideCores() {
 	isElsewhere := func(other config.Node) bool { return !n.SharesMachineWith(other) }
 	var allowed unix.CPUSet
@@ -33,15 +33,24 @@ func coresOf(role config.Role, allowed unix.CPUSet) unix.CPUSet {
 	if total < leastCoresToDivide {
 		return allowed
 	}
-	var sequencers unix.CPUSet
-	for core := 0; sequencers.Count() < total/3; core++ {
-		if allowed.IsSet(core) {
-			sequencers.Set(core)
-			allowed.Clear(core)
+	sequencers := takeCores(&allowed, total/3)
+	switch role {
+	case config.Sequencer:
+		return sequencers
+	case config.Gateway:
+		return allowed
+	}
+	takeCores(&allowed, total/3)
+	return allowed
+}
+
+// takeCores removes the first cores from a set, and returns them.
+func takeCores(from *unix.CPUSet, count int) (taken unix.CPUSet) {
+	for core := 0; taken.Count() < count; core++ {
+		if from.IsSet(core) {
+			taken.Set(core)
+			from.Clear(core)
 		}
 	}
-	if role == config.Sequencer {
-		return sequencers
-	}
-	return allowed
+	return taken
 }
