@@ -40,6 +40,7 @@ A few terms recur:
   wait for their acknowledgements.
 - [permits.md](permits.md): A leader decides only with a majority's permit, and signs only once the chains have the
   legs. Some failures at the worst instant still break promises, and no design avoids that.
+- [early-permits.md](early-permits.md): A timely acknowledgement is the permit, and the leader gives back what it cannot use.
 - [quickest-leads.md](quickest-leads.md): The lead goes to where a receipt would be quickest, and clients leave a gateway that limps.
 - [one-judge.md](one-judge.md): One rule, on what each replica could deliver, says when a leader makes way.
 - [failover-at-full-load.md](failover-at-full-load.md): A new leader gets the backlog at a pace, and a restart reads old
@@ -142,6 +143,7 @@ A few terms recur:
 - [wait-once.md](wait-once.md): One thread polls a gateway's sockets, and the goroutine that delivers an event runs the
   event loop.
 - [pipeline.md](pipeline.md): The stages of a request run side by side, which halves the median and leaves the tail.
+- [entry-pace.md](entry-pace.md): Entries follow the leader's disk. A sweep of ten factors finds that the disk is the path.
 - [recovery-overlaps.md](recovery-overlaps.md): The thread that has read some requests recovers their senders, while another
   goes on reading.
 - [gateway-garbage.md](gateway-garbage.md): A gateway reuses the memory of a call, so that it seldom collects garbage.
@@ -182,7 +184,8 @@ A few terms recur:
 - [scale.md](scale.md): On separate machines, the bottleneck is the leader's link to its followers. A second trial of
   digests changed nothing.
 - [sharing.md](sharing.md): Under heavy load gateways copy frames to the followers, which deliver legs and check senders.
-  That beat followers that relay, and separate stores.
+  That beat followers that relay, and separate stores. one-path.md later deleted it.
+- [one-path.md](one-path.md): The leader sends and checks every frame, at every load.
 - [machines.md](machines.md): Separate machines, up to 300,000 a second: the ceiling, a surge and losses of power.
 - [wide-record.md](wide-record.md): The record takes a million promises a block, and `init --rate` sizes a network.
 - [search.md](search.md): The bench starts a new network for each rate when it searches for the highest rate.
