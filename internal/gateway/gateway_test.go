@@ -161,6 +161,8 @@ type fakeLeader struct {
 	clockAhead      time.Duration
 	chainAhead      time.Duration
 	closesChains    bool
+	// editSlots, if set, changes the slots of each heartbeat.
+	editSlots func([]protocol.OpenSlot)
 	// end, if set, comes with each answer.
 	end *protocol.BookEnd
 
@@ -181,6 +183,9 @@ func (l *fakeLeader) Tick(time.Time) {
 	}
 	if l.chainAhead > 0 {
 		slots[0].ClosedUntilMs = uint64(time.Now().Add(l.chainAhead).UnixMilli())
+	}
+	if l.editSlots != nil {
+		l.editSlots(slots)
 	}
 	l.node.Transport.Send("gateway-1", &protocol.Heartbeat{Epoch: l.epoch, Leading: true, Slots: slots, Log: l.log, NextSequence: l.next})
 }

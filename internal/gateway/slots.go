@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -82,6 +83,23 @@ func (g *gateway) ChainTime(chain int) (time.Time, bool) {
 	return time.Now().Add(time.Duration(g.slots.chainAheadMs[chain].Load()) * time.Millisecond), g.slots.hasChainClock[chain].Load()
 }
 
+// leaderLagMs returns by how much both this gateway and most open chains find the leader's clock slow. Clients count an
+// expiry from the clock that they are told, and any clock can keep a request out. So they are told the leader's plus that
+// lag, which no single wrong clock moves.
+func leaderLagMs(slots []protocol.OpenSlot, heardAt time.Time) uint64 {
+	var lags []uint64
+	for _, slot := range slots {
+		if slot.Accepting {
+			lags = append(lags, min(slot.ChainLeadMs, uint64(max(0, heardAt.UnixMilli()-int64(slot.TimeMs)))))
+		}
+	}
+	if len(lags) == 0 {
+		return 0
+	}
+	slices.Sort(lags)
+	return lags[(len(lags)-1)/2]
+}
+
 // slotsMethod returns keelhaul_slots, which gives the chains' open blocks as of the leader's last heartbeat.
 func (g *gateway) slotsMethod(keepers ...relay) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
@@ -97,6 +115,7 @@ func (g *gateway) slotsMethod(keepers ...relay) jsonrpc.Method {
 			return nil, refusal.Unavailable
 		}
 		now := time.Now()
+		lagMs := leaderLagMs(known, knownAt)
 		var slots []map[string]any
 		for i, chain := range rules.Chains {
 			if !chain.IsOpen() {
@@ -106,7 +125,8 @@ func (g *gateway) slotsMethod(keepers ...relay) jsonrpc.Method {
 			if i < len(known) {
 				slot = known[i]
 				ageMs := uint64(max(0, now.Sub(knownAt).Milliseconds()))
-				slot.TimeMs += ageMs
+				slot.TimeMs += ageMs + lagMs
+				slot.OpenSinceMs += lagMs
 				slot.ClosedUntilMs += ageMs
 			}
 			slots = append(slots, map[string]any{

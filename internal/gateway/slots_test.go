@@ -8,13 +8,14 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 func (s *testNetwork) firstSlot() (slot struct {
-	FinalBlock hexutil.Uint64
-	Accepting  bool
+	FinalBlock, TimeMs hexutil.Uint64
+	Accepting          bool
 }) {
 	var slots []json.RawMessage
 	if err := json.Unmarshal(s.post("/", "keelhaul_slots", "[]").Result, &slots); err != nil || json.Unmarshal(slots[0], &slot) != nil {
@@ -48,6 +49,39 @@ func TestAMemberOrAChainTellsTheFinalBlockWhileNoOracleDoes(t *testing.T) {
 				t.Fatalf("the gateway does not ask %s", name)
 			}
 		}
+	}
+}
+
+func TestNoSingleWrongClockMovesTheTimeThatClientsCountFrom(t *testing.T) {
+	const hour = time.Hour
+	for name, c := range map[string]struct {
+		leaderLag   time.Duration // behind the gateway
+		chainsAhead int           // how many are an hour ahead of the leader
+		wantLag     time.Duration
+	}{
+		"the leader is slow":                   {hour, 6, 0},
+		"the gateway is fast":                  {hour, 0, hour},
+		"the gateway and a chain are fast":     {hour, 1, hour},
+		"the chains are fast":                  {0, 6, 0},
+		"the leader and one chain are as slow": {hour, 5, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestNetwork(t)
+			s.startLeader("sequencer-1", &fakeLeader{epoch: 1, editSlots: func(slots []protocol.OpenSlot) {
+				for i := range slots {
+					if slots[i].TimeMs = uint64(time.Now().Add(-c.leaderLag).UnixMilli()); i < c.chainsAhead {
+						slots[i].ChainLeadMs = uint64(hour.Milliseconds())
+					}
+				}
+			}})
+			slot := s.firstSlot()
+			for ; !slot.Accepting; slot = s.firstSlot() {
+				time.Sleep(tick)
+			}
+			if lag := time.Since(time.UnixMilli(int64(slot.TimeMs))).Round(hour); lag != c.wantLag {
+				t.Errorf("clients are told a time %v behind the gateway's, want %v", lag, c.wantLag)
+			}
+		})
 	}
 }
 

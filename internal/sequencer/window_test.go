@@ -367,3 +367,17 @@ func TestASlotSaysWhenACutOffThatJumpedClosedItsBlock(t *testing.T) {
 		t.Errorf("the block is open since %d, want %d", got, jumpedMs)
 	}
 }
+
+func TestASlotTellsHowFarItsChainsClockIsAhead(t *testing.T) {
+	c := newCluster(t)
+	c.loses = func(sent envelope) bool {
+		if pong, isPong := sent.message.(*protocol.Pong); isPong && sent.from == "ferrow" {
+			pong.ChainMs += 500
+		}
+		return false
+	}
+	c.run(200 * time.Millisecond)
+	if fast, right := c.leader().openSlot(0).ChainLeadMs, c.leader().openSlot(1).ChainLeadMs; fast < 490 || fast > 510 || right != 0 {
+		t.Errorf("a chain that is 500 ms ahead has a lead of %d, and one that is right %d", fast, right)
+	}
+}

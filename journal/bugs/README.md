@@ -1033,7 +1033,7 @@ The command removes the last three from a bug that is no longer open.
 | 2404 | [After the upgrade of an older successor, a lost penalty is paid a second time](2404-upgrade-pays-a-prepaid-penalty-twice.md) | limit |
 | 2420 | [A refused bundle gets `bundle_required` when its own client repeats it](2420-refused-bundle-cannot-be-repeated.md) | fixed |
 | 2421 | [A second `cancel` says that the original has landed when the first cancellation has](2421-landed-cancellation-called-the-original.md) | fixed |
-| 2422 | [A slow clock of the leader refuses every request with a shorter `expiresIn`](2422-slow-leader-refuses-short-expiries.md) | open |
+| 2422 | [A slow clock of the leader refuses every request with a shorter `expiresIn`](2422-slow-leader-refuses-short-expiries.md) | fixed |
 | 2423 | [A late claim is told that its blocks are pruned, although every node has them](2423-late-claim-blames-pruning.md) | fixed |
 | 2424 | [`cancel` and `replace` say that an original may still land, when its block is pruned](2424-cancel-of-a-pruned-transaction-stays-open.md) | fixed |
 | 2460 | [A split across an override is paid again when it is reported late](2460-lost-split-paid-again-late.md) | fixed |

@@ -92,6 +92,8 @@ type OpenSlot struct {
 	FinalBlock promise.BlockNumber `pb:"105"`
 	// LastLostBlock is the last block for which a log before an override may have made promises, or 0.
 	LastLostBlock promise.BlockNumber `pb:"320"`
+	// ChainLeadMs is by how much the chain's clock is ahead of TimeMs, if that is over ClockToleranceMs.
+	ChainLeadMs uint64 `pb:"420"`
 }
 
 // Submit carries one frame of requests. Within a session, the leader accepts frames only in the order 0, 1, 2 and so

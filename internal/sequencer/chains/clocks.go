@@ -14,9 +14,17 @@ func (w *WindowChooser) ClockLeads(now time.Time, windows admission.BlockWindows
 			continue
 		}
 		status := w.chains.links[chain].bestStatus(now)
-		if leadMs := int64(status.ArrivalMs-status.DelayMs) - now.UnixMilli(); leadMs > protocol.ClockToleranceMs {
-			leads = append(leads, admission.ClockLead{Chain: uint8(chain), Ms: uint64(leadMs)})
+		if leadMs := clockLeadMs(now, &status); leadMs > 0 {
+			leads = append(leads, admission.ClockLead{Chain: uint8(chain), Ms: leadMs})
 		}
 	}
 	return leads
+}
+
+// clockLeadMs returns by how much a chain's clock is ahead of now, or 0 if that is within the tolerance.
+func clockLeadMs(now time.Time, status *protocol.ChainStatus) uint64 {
+	if leadMs := int64(status.ArrivalMs-status.DelayMs) - now.UnixMilli(); leadMs > protocol.ClockToleranceMs {
+		return uint64(leadMs)
+	}
+	return 0
 }

@@ -22,6 +22,7 @@ func (w *WindowChooser) OpenSlot(now time.Time, chain int, commitMargin time.Dur
 	if window.First > 0 {
 		status := w.chains.links[chain].bestStatus(now)
 		leastClosedUntilMs = int64(status.ArrivalMs-status.DelayMs) + w.network.Tuning.Cutoff.Milliseconds()
+		slot.ChainLeadMs = clockLeadMs(now, &status)
 		lastClosedMs := w.book.Genesis().SealMs(chain, max(w.book.FirstOpen(chain), window.First)-1)
 		closedUntilMs = max(lastClosedMs, w.closedUntilMs(&status, w.backlogTime(chain, &status), commitMargin))
 	}
