@@ -1,1 +1,107 @@
 # The quickest healthy sequencer leads
+
+## The problem
+
+An independent check slowed one node at a time. A leader whose fsyncs took 50 ms raised everybody's p50 from 5 to 33 ms, and
+one that was 30 ms away raised it to 133. Both kept the lead, because [the one judge](one-judge.md) counted all delays under
+450 ms alike. Clients stayed with a gateway as long as it answered. And no workload could play any of this.
+
+## The measure
+
+Every sequencer works out what a receipt would take if it led:
+
+    round trip to the gateways, weighted by their requests
+    + the time in which a majority answers, each after two writes; at least two of its own writes
+    + two stalls of its process
+
+A leader makes way for a peer whose figure has been under four fifths of its own, less 4 ms, for 1.25 s. The difficulty is not the
+formula. A leader is slower than its followers because it leads, and a noisy host slows everybody at random. So:
+
+| choice | why | the option that lost |
+| --- | --- | --- |
+| Round trips and writes count by their *floor*, the least of 300 to 400 ms. | Noise and queues only add to a sample. Under 40,000 requests a second on a host with a load of over 100, a follower's figure was 0.8 to 1.4 ms, while the p50 of receipts was 12 to 19. | The last sample, which the old rule uses. It suits a threshold of 450 ms, and not one of 5. Not built. |
+| A stall is an oversleep of a 5 ms probe, and counts if stalls fill a tenth of the time while cores are idle. | A floor does not show a process that is stopped half of the time, and idle cores hide it from the old measure of processors. | The event loop's own pauses, which grow with its load. Not built. |
+| A leader's way to a gateway counts as at most the way through the peer. | The rest is the queue of that gateway's frames. The simulation's test of a loaded leader failed without this. | |
+| While a gateway has its whole budget under way, only stalls count. | In overload every queue stands, and the floors rise too. 120,000 requests a second on 18 cores, twice what they served, moved nothing. | |
+| The patience grows by the round trip to the peer. | When all links became 850 ms slow at once, the peer's old figure won. | Both must agree, as in the old rule. It would need another field. |
+| Who has made way keeps its bad figure for 10 s, or a minute if it recovers within 600 ms. | That is the sign that leading made it slow, as a full link does. The lead then moves twice, and stays. | A pause that doubles with each move. It would miss the 3 s when one leader after another is slowed. |
+| A named zone counts only its own gateways, and wins ties. | By the triangle inequality, its healthy sequencer is then never slower than another, whatever the map. | A fixed bonus, which a large enough distance outweighs. |
+
+**The old rule stays beside the new one.** We had hoped to replace it. It must act within 150 ms on a leader that has lost its disk
+or its gateways, and so needs the last sample and the agreement of both replicas. The new one must see through noise, and so needs
+floors and time. They share the links' measurements, the offer and the hand-over. Settlement uses only the old one, since no receipt
+waits for it.
+
+## Gateways that limp
+
+A client cannot tell a slow gateway from a slow network by its own calls.
+
+| option | verdict |
+| --- | --- |
+| Send some requests to another gateway, and compare. | It reorders a sender's nonces, and a slow gateway is found only by those who send much. Not built. |
+| A probe that goes through to the leader. | Every client would cost the leader work, just when it is slow. Not built. |
+| A limping gateway closes its connections. | A client in a distant region is no better off at the gateway beside the leader. Only the client knows. Not built. |
+| **The leader tells each gateway its round trip, and the gateway tells whoever probes it.** | Chosen. The client adds the probe's own time. |
+
+The leader takes the second slowest of 12 heartbeats, and the least of four such rounds. So stalls that keep coming count, and one does
+not. The other gateway must be three times as near, or clients would crowd from one overloaded gateway to the next.
+
+## The faults
+
+| option | verdict |
+| --- | --- |
+| Network namespaces, a tunnel and seccomp, as the independent check used. | Real packets, but they need root. |
+| A proxy between any two nodes. | Nodes find each other in one `network.toml`, and every run would pay for the copies. Not built. |
+| **A node of a test network delays its own messages and fsyncs.** | Chosen. It already did so for `lag` and `stall`. Loss is a model of TCP's repair, without its smaller window. |
+
+A power cut gets 500 ms of notice, in which the node remembers what each write replaces. To remember from the start would put a read
+before every write of a run. At 2,000 requests a second, one cut took 4 or 5 writes from each sequencer, and 79 from each member.
+
+## Numbers
+
+40,000 requests a second on one 32-core machine, before and after, in turn. Each fault lasts 5.5 s. A cell has the p50 and p99, in
+ms, of the requests from 3 s after the fault's start. "Before" also lacks some other work on the path, as the first row shows. The host withheld over
+three cores in the runs marked †, so only the others count for latency.
+
+| fault | before, 1 | before, 2† | before, 3 | after, 1† | after, 2† | after, 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| none | 9 / 41 | 6 / 13 | 5.6 / 12.1 | 22 / 49 | 6 / 17 | 4.8 / 10.5 |
+| The leader is 30 ms away | 72 / 111 | 71 / 78 | 70 / 77 | 19 / 36 | 22 / 49 | 4.7 / 9.6 |
+| Its fsyncs take 50 ms | 48 / 82 | 42 / 68 | 39 / 63 | 12 / 25 | 17 / 33 | 4.0 / 8.8 |
+| It is stopped half of the time | 22 / 51 | 34 / 69 | 26 / 64 | 5 / 13 | 11 / 34 | 4.2 / 9.2 |
+| A follower is 80 ms away | 11 / 27 | 23 / 45 | 6.6 / 13.6 | 5 / 10 | 4 / 10 | 4.1 / 8.4 |
+| A gateway is 30 ms away | 44 / 264 | 37 / 68 | 35 / 42 | 5 / 11 | 6 / 12 | 5.1 / 11.7 |
+| Changes of leader | 0 | 0 | 0 | 3 | 3 | 3 |
+
+Each slow leader made way once, and no other did, although the host withheld up to 11 cores. Five runs served every request. In the last
+second of the sixth, as the gateway's fault ended, there was a gap of 413 ms with no change of leader, and 542 requests got
+`unavailable`. **We did not find its cause**, and two more such faults on another machine did not show it.
+
+At 2,000 requests a second, on three busy cores, once each:
+
+| fault | result |
+| --- | --- |
+| A follower, member, chain or standby has fsyncs of 200 ms; a follower, member or chain is 80 ms away; a follower or oracle is stopped 90% of the time | A p50 of 3.0 to 4.6 ms and a p99 of 15 to 19 in all nine. Nothing was refused, and the sequencers' lead stayed. |
+| The leader is 80 ms away, ten times in a row | Ten moves, each after about 1.75 s. A hand-over took 130 ms. |
+| Three regions, 30 ms apart, with the gateway beside the leader; in another region; 80 ms apart | A p50 of 34; 67; 87 ms. The check had measured 131 and 337. |
+
+1% of loss at the leader or a gateway changed no p50, and moved nothing.
+
+## Wrong guesses
+
+- A write's time was the time since the write before it had ended. A late report of that one made it look short, and the floor found
+  those samples: fsyncs of 5 ms moved nothing.
+- A follower could not win if the old rule thought it short of cores. On a busy host it always did, so a distant leader stayed.
+- Clients that had probed in vain waited up to 16 s before they looked again. Noise was enough to get them there.
+- The long handicap followed any recovery within 1.25 s. Two faults of 2.5 s then left the third leader without a successor.
+- Between regions, the leader took the round trip for a full link, and [shared its work](sharing.md), which adds hops.
+- A gateway without a leader gave `maxBlocksAhead` no allowance, also in a hand-over.
+
+## What is left
+
+- A gateway that is stopped for 10 ms in every 20 is at the threshold, since the leader's own jitter is 3 to 5 ms on a busy host. Its
+  clients left, came back, and left again. At 16 ms in every 20 they stayed away.
+- Clients leave all at once. On 18 busy cores one gateway served only 32,000 of 40,000 requests a second, and refused the rest, as it
+  would after the other's death.
+- When a link suddenly gets 80 ms longer, the cut-offs move by most of a second. In 1 of 12 such faults, 4 requests that accepted only
+  the next block got `unavailable`.

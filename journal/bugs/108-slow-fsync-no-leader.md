@@ -26,7 +26,9 @@
   and 200. `TestAFailoverThatNeedsAVerySlowDiskLeavesAShortGap` is expected to fail.
 - **What remains:** A failover that needs a sequencer whose fsyncs take over about 70 ms leaves a gap of four to eight
   such fsyncs, which can be more than the 500 ms of G18.
-- **Later:** Since the one rule for sealing, a false frame during such a failover can add a ninth write. Its test counts that as
-  an expected failure.
+- **Later:** Since the one rule for sealing, a false frame during such a failover adds two commits, and so up to four writes. The
+  test used to allow one more write whenever chance made a frame false. With that frame forced, 28 failovers took up to 10.9 writes,
+  before the receipt moved to the commit and after it, and without it up to 5.9. `TestAFalseFrameAddsAtMostTwoCommitsToSuchAFailover`
+  now forces it, and counts over eight writes as an expected failure.
 - **Also reported as 1528:** With quick disks, a silent leader left gaps of up to 231 ms, and a death in a surge 434 ms.
   Both are within G18.

@@ -27,7 +27,11 @@ type checkingCore struct {
 
 func (c checkingCore) Receive(now time.Time, from string, message any) {
 	if frame, isFrame := message.(*protocol.Submit); isFrame {
-		if crc32.Update(uint32(c.node.now), crc32.IEEETable, frame.Requests)%falseFrameOdds == 0 {
+		isFalse := crc32.Update(uint32(c.node.now), crc32.IEEETable, frame.Requests)%falseFrameOdds == 0
+		if c.node.isFalseFrame != nil {
+			isFalse = c.node.isFalseFrame()
+		}
+		if isFalse {
 			frame = falsify(*frame)
 			c.node.counts["false frame"]++
 		}

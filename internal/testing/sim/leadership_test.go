@@ -165,9 +165,9 @@ func TestALeaderGivesWayOnlyToAFollowerThatCouldDeliverMore(t *testing.T) {
 	}
 }
 
-// The healthy survivor would need the slow disk too, so it must not take the lead from it.
-func TestAFailoverThatNeedsASlowDiskTakesOneTermAndEightWrites(t *testing.T) {
-	t.Parallel()
+// mostWritesOfAFailover returns the longest gap of many failovers that need a slow disk, counted in its writes. The healthy
+// survivor would need that disk too, so it must not take the lead from it.
+func mostWritesOfAFailover(t *testing.T, firstFrameIsFalse bool) (most float64) {
 	const forMessages = 100
 	for _, write := range []millis{100, 200, 350, 500} {
 		for later := millis(0); later < 2000; later += 330 {
@@ -175,17 +175,40 @@ func TestAFailoverThatNeedsASlowDiskTakesOneTermAndEightWrites(t *testing.T) {
 			slow := s.sequencers[1+later%660/330]
 			slow.diskLatency = write
 			s.runFor(later)
-			term, earlierFalseFrames := slow.log.Term(), s.counts["false frame"]
+			term, earlier := slow.log.Term(), s.counts["false frame"]
+			for _, survivor := range s.sequencers[1:] {
+				survivor.isFalseFrame = func() bool { return firstFrameIsFalse && s.counts["false frame"] == earlier }
+			}
 			s.do("kill sequencer-1")
-			gap, terms := s.timeUntilPromise(s.now), slow.log.Term()-term
-			limit := 8*write + forMessages
-			if terms <= 1 && s.counts["false frame"] > earlierFalseFrames && limit < gap && gap <= limit+write {
-				knownbug.Expect(t, 108, func() error { return fmt.Errorf("with a false frame, it took a ninth write: %v", gap.duration()) })
-			} else if gap > limit || terms > 1 {
-				t.Errorf("with writes of %v at %s, it took %v and %d terms", write.duration(), slow.Name, gap.duration(), terms)
+			most = max(most, float64(s.timeUntilPromise(s.now)-forMessages)/float64(write))
+			if terms := slow.log.Term() - term; terms > 1 {
+				t.Errorf("with writes of %v at %s, it took %d terms", write.duration(), slow.Name, terms)
 			}
 		}
 	}
+	return most
+}
+
+func TestAFailoverThatNeedsASlowDiskTakesOneTermAndEightWrites(t *testing.T) {
+	t.Parallel()
+	if writes := mostWritesOfAFailover(t, false); writes > 8 {
+		t.Errorf("it took %.1f writes", writes)
+	}
+}
+
+// One commit drops the frame, and another takes its requests again. Each waits for the write in progress, and its own.
+func TestAFalseFrameAddsAtMostTwoCommitsToSuchAFailover(t *testing.T) {
+	t.Parallel()
+	writes := mostWritesOfAFailover(t, true)
+	if writes > 8+2*2 {
+		t.Errorf("it took %.1f writes", writes)
+	}
+	knownbug.Expect(t, 108, func() error {
+		if writes > 8 {
+			return fmt.Errorf("with a false frame, it took %.1f writes", writes)
+		}
+		return nil
+	})
 }
 
 func TestAFailoverOverRoundTripsOfHalfASecondTakesAtMostThreeSeconds(t *testing.T) {

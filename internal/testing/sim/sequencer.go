@@ -24,6 +24,8 @@ type sequencerNode struct {
 
 	// checkDelay is added to the time of each check of senders.
 	checkDelay millis
+	// isFalseFrame, if a test sets it, takes the place of falseFrameOdds.
+	isFalseFrame func() bool
 	// legsDelay lets a test plant a bug: it delays the legs on their way to the chains.
 	legsDelay millis
 	// filterMessage lets a test plant a bug: it replaces a message that the core sends, or drops it by returning nil.
