@@ -20,15 +20,14 @@ import (
 
 // limitFlags are the flags of send that restrict the promise.
 type limitFlags struct {
-	MaxBlocksAhead *uint64             `placeholder:"N" help:"How many blocks the promise may choose from. 1 accepts only the block that is open now (default: 3)."`
-	Block          []blockFlag         `placeholder:"CHAIN=N" help:"Accept only this block on that chain. A range is written FIRST..LAST, and either end may be left out."`
-	ExpiresIn      *time.Duration      `placeholder:"TIME" help:"Accept no promise later than this from now, such as 500ms."`
-	ExpiresAt      *int64              `placeholder:"MS" help:"Accept no promise after this Unix time in milliseconds, on the sequencers' clock."`
-	MinPenalty     etherAmount         `placeholder:"ETHER" help:"Accept no promise whose penalty is lower. The fees buy the penalty: see --tip."`
-	Penalty        etherAmount         `placeholder:"ETHER" help:"The cover wanted. The fee is raised until it buys that, unless --tip fixes it."`
-	Beneficiary    *checkedAddress     `placeholder:"ADDRESS" help:"Who is paid if the promise breaks (default: the first leg's sender). New legs are then bound."`
-	Salt           common.Hash         `placeholder:"HEX" help:"The request's salt. Use a new salt to get a new promise for transactions whose promise broke."`
-	WaitFor        client.ReceiptStage `enum:"committed,delivered" default:"committed" help:"When the receipt comes: once the request is committed, or once its legs are delivered to their chains too."`
+	MaxBlocksAhead *uint64         `placeholder:"N" help:"How many blocks the promise may choose from. 1 accepts only the block that is open now (default: 3)."`
+	Block          []blockFlag     `placeholder:"CHAIN=N" help:"Accept only this block on that chain. A range is written FIRST..LAST, and either end may be left out."`
+	ExpiresIn      *time.Duration  `placeholder:"TIME" help:"Accept no promise later than this from now, such as 500ms."`
+	ExpiresAt      *int64          `placeholder:"MS" help:"Accept no promise after this Unix time in milliseconds, on the sequencers' clock."`
+	MinPenalty     etherAmount     `placeholder:"ETHER" help:"Accept no promise whose penalty is lower. The fees buy the penalty: see --tip."`
+	Penalty        etherAmount     `placeholder:"ETHER" help:"The cover wanted. The fee is raised until it buys that, unless --tip fixes it."`
+	Beneficiary    *checkedAddress `placeholder:"ADDRESS" help:"Who is paid if the promise breaks (default: the first leg's sender). New legs are then bound."`
+	Salt           common.Hash     `placeholder:"HEX" help:"The request's salt. Use a new salt to get a new promise for transactions whose promise broke."`
 }
 
 // check refuses a limit of zero, which the client would take for no limit.
@@ -51,9 +50,6 @@ func (f *limitFlags) options(
 	ctx context.Context, gateways *client.Client, called time.Time, chainIDs []uint64,
 ) (client.Options, error) {
 	o := client.Options{MinPenalty: f.MinPenalty.orNil(), Penalty: f.Penalty.orNil(), Salt: f.Salt}
-	if f.WaitFor == client.Delivered { // A gateway of release 5 refuses the option, even with its default.
-		o.WaitFor = f.WaitFor
-	}
 	if f.Beneficiary != nil {
 		o.Beneficiary = common.Address(*f.Beneficiary)
 	}
@@ -100,9 +96,6 @@ func flagsFor(network *client.Network, o client.Options) (flags string) {
 	}
 	if o.Beneficiary != (common.Address{}) {
 		flags += " --beneficiary " + o.Beneficiary.Hex()
-	}
-	if o.WaitFor != "" {
-		flags += " --wait-for " + string(o.WaitFor)
 	}
 	if o.MaxBlocksAhead != 0 {
 		flags += fmt.Sprint(" --max-blocks-ahead ", o.MaxBlocksAhead)

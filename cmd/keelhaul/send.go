@@ -35,8 +35,9 @@ type sendCmd struct {
 	Tip         gweiAmount `xor:"tip" placeholder:"GWEI" help:"Pay exactly this on top of the base fee, which buys a higher penalty (default: what the network asks)."`
 	MaxGasPrice gweiAmount `xor:"price" placeholder:"GWEI" help:"The highest gas price to pay when a chain is congested (default: 1000)."`
 	limitFlags
-	Bind  *bool `xor:"bind" negatable:"" help:"Commit each leg to the others and to these terms, so that nobody can send it alone or on other terms (default: if there are several legs)."`
-	Quote bool  `xor:"quote" help:"Only print the blocks, the prices and the penalty that the request would get now."`
+	WaitFor *client.ReceiptStage `enum:"committed,delivered" placeholder:"STAGE" help:"When the receipt comes: once the request is committed (the default), or once its legs are delivered to their chains too."`
+	Bind    *bool                `xor:"bind" negatable:"" help:"Commit each leg to the others and to these terms, so that nobody can send it alone or on other terms (default: if there are several legs)."`
+	Quote   bool                 `xor:"quote" help:"Only print the blocks, the prices and the penalty that the request would get now."`
 
 	Out    string `type:"path" placeholder:"FILE" help:"Also save the receipt in this file."`
 	OutTxs string `type:"path" xor:"out-txs" placeholder:"FILE" help:"Before sending, save the signed transactions in this file, for the --tx of cancel and replace."`
@@ -62,8 +63,8 @@ func (c *sendCmd) checkFlags() error {
 	switch {
 	case len(c.Tx) > 0 && len(c.Chains) > 0:
 		return errors.New("a signed transaction names its own chain; give either chains or --tx")
-	case c.Quote && (c.Wait || c.Result || c.Out != "" || c.OutTxs != "" || len(c.Block) > 0):
-		return errors.New("--quote prices the open blocks and sends nothing, so leave out --block, --out, --out-txs, --result and --wait")
+	case c.Quote && (c.Wait || c.WaitFor != nil || c.Result || c.Out != "" || c.OutTxs != "" || len(c.Block) > 0):
+		return errors.New("--quote prices the open blocks and sends nothing, so leave out --block, --out, --out-txs, --result, --wait and --wait-for")
 	}
 	return c.check()
 }
@@ -164,6 +165,9 @@ func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client, c
 	if err != nil {
 		return nil, c.advise(err, nil, "")
 	}
+	if c.WaitFor != nil {
+		options.WaitFor = *c.WaitFor
+	}
 	if len(c.Tx) > 0 {
 		receipt, err := gateways.Promise(ctx, c.Tx.list(), options)
 		return receipt, c.advise(err, c.Tx.list(), flagsFor(network, gateways.SentOptions(c.Tx.list(), options)))
@@ -253,6 +257,9 @@ func (c *sendCmd) advise(err error, txs []*types.Transaction, flags string) erro
 		refusal != nil && refusal.Reason == client.ErrPruned && refusal.LimitsPassed
 	switch {
 	case errors.Is(err, client.ErrOutcomeUnknown):
+		if c.WaitFor != nil {
+			flags += " --wait-for " + string(*c.WaitFor)
+		}
 		err = fmt.Errorf("%w\nIt may have been promised. To stop it, give its --tx to keelhaul cancel. To find out without "+
 			"paying twice, send it again with --tx %s%s", err, strings.Join(inHex(txs), " --tx "), flags)
 	case len(c.Tx) > 0 && isOver:
