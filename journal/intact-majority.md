@@ -4,6 +4,7 @@ Each replica writes an anchor *beside* each write of its log. The anchor carries
 acknowledgement leaves before both are durable. A majority whose anchors show that it has forgotten nothing elects a leader, once
 most witnesses agree. The rules are pure functions in `internal/platform/raftlog/voting`, and
 `internal/platform/raftlog/model/restart` searches their states. This file has the design, and the log's half of what was built.
+[witnesses.md](witnesses.md) has the other.
 The sections up to "What stays outside" were written before that, and "today" in them is release 5.
 
 ## The problem
@@ -292,7 +293,7 @@ wait for the write before theirs: 0.35 ms more for a write became 1 ms for a rec
 | Compressing what is carried | The log of steady.json shrinks by 6%, for 0.9 ns a byte. |
 | Only followers carry | It saves a third of the bytes. But the leader's disk would look slower than theirs, and the lead would move. |
 | Behind, and a note in the anchor's cached page once the log is synced | It writes no entry twice, and notices every rollback but that of exactly the last write across a power cut. A torn last page is just that. |
-| Filling new segments with zeros | A fresh block costs a write 0.2 ms, but only for the first 384 MiB of a disk's life. Filling would double the bytes then, and a shorter log makes checkpoints copy more. |
+| Filling new segments with zeros | A fresh block costs a write 0.2 ms, but only for the first 384 MiB of a disk's life. Filling would double the bytes then, our device lacks `FALLOC_FL_WRITE_ZEROES`, and a shorter log makes checkpoints copy more. |
 
 ## A follower that is far behind
 

@@ -12,6 +12,7 @@
 - **Fix:** No promise breaks any more. A chain waits until the decided log shows the block complete, or until just before the deadline.
   See [one-rule-for-sealing.md](../one-rule-for-sealing.md). The gap itself remains: it was 1.4 and 1.6 s after pauses of 9 s at
   full load. [absent-follower.md](../absent-follower.md) has two earlier fixes.
+  [intact-majority.md](../intact-majority.md#a-follower-that-is-far-behind) says why a follower may not acknowledge before it has the state.
 - **Cost:** In such a failover, a block is sealed late.
 - **Test:** `TestLosingTheLeaderWhileAFollowerIsAbsentBreaksNoPromise` and `TestABlockWaitsForSilentSequencers`.
   `TestAFollowerThatStaysBehindHoldsUpAFailover` is expected to fail.
