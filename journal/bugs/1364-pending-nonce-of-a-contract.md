@@ -6,4 +6,4 @@
 - **Cause:** The book counts only legs.
 - **Fix:** For the filler, and for an address that has sent no leg, the answer is geth's.
 - **Cost:** The pending nonce of a new account needs the chain's geth.
-- **Test:** `TestAnEVMChainKnowsWhatTheBookDoesNotOfAPendingAccount`
+- **Test:** `TestAReadOfAnEVMChainAtPendingNamesTheEndOfThePromisedLegs`

@@ -9,4 +9,5 @@
   legs for it would have revealed them.
 - **Cost:** Such a trial takes up to a slot. An estimate that names no block, and succeeds at a contract, ignores earlier
   promised calls, as geth's does.
-- **Test:** `TestAnEstimateWaitsOnlyForThePromisedCallsThatMatter`
+- **Test:** `TestEVMChains` and `TestAReadOfAnEVMChainAtPendingNamesTheEndOfThePromisedLegs`. An estimate now runs on
+  [the state after the promised legs](../evm-engine.md), which has replaced that fix and its tests.

@@ -7,4 +7,4 @@
   `$NAME` in that directory.
 - **Fix:** The path stands in geth's settings file. A directory with a `$` is refused, with the reason.
 - **Cost:** None.
-- **Test:** `TestGethStartsInADirectoryWithALongPath` and `TestADirectoryThatGethWouldMisreadIsRefused`.
+- **Test:** `TestGethStartsInADirectoryWithALongPath` and `TestGethStartsInADirectoryWithADollarInItsPath`.

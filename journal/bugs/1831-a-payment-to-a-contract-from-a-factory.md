@@ -6,4 +6,5 @@
 - **Cause:** The fix of 1367 waited for a payment without data only after a plain creation.
 - **Fix:** It also waits for its sender's own promised calls.
 - **Cost:** A wallet's payment that follows its own call waits up to a slot for its estimate.
-- **Test:** `TestAnEstimateWaitsOnlyForThePromisedCallsThatMatter`
+- **Test:** `TestEVMChains` and `TestAReadOfAnEVMChainAtPendingNamesTheEndOfThePromisedLegs`. An estimate now runs on
+  [the state after the promised legs](../evm-engine.md), which has replaced that fix and its tests.

@@ -9,8 +9,8 @@
   with a nonce cannot be created, so an estimate for it waits only if it fails.
 - **Cost:** An estimate reads the code of up to 64 recipients of open legs. Beyond those it waits as before. A payment
   to an address without a nonce still waits for its sender's calls of contracts, and with data for anyone's.
-- **Test:** `TestATransferWithSpareGasIsNoCall` and `TestAnEstimateWaitsOnlyForThePromisedCallsThatMatter`, which failed
-  before the fix.
+- **Test:** `TestEVMChains` and `TestAReadOfAnEVMChainAtPendingNamesTheEndOfThePromisedLegs`. An estimate now runs on
+  [the state after the promised legs](../evm-engine.md), which has replaced that fix and its tests.
 - **Checked again:** A first version let a call at `pending` skip a payment to a contract that a stranger had just
   created, and made memos to wallets wait after any call. `TestATransferWithSpareGasIsNoCall` has both cases. A payment
   without data to a contract that a stranger's factory is just creating still counts as no call.

@@ -9,5 +9,5 @@
 - **Fix:** The engine executes each leg as it arrives, so an estimate [waits for no block](../evm-engine.md). Before that, the
   gateway [forwarded the send again](../second-forward.patch) once the estimate went on. That was undone: with
   slots of 8 s, a send was then admitted after its wallet had timed out. An estimate still waits if its transaction needs ether
-  that a promised contract pays, which is bug 1570's case of a pending credit.
+  that a promised contract pays, since the book would refuse the send until then.
 - **Test:** `TestAnEstimateWaitsOnlyForEtherThatTheBookLacks`, and `TestEVMChains`, where two wallets estimate and send dependent calls.

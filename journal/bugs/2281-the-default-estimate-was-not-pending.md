@@ -8,4 +8,5 @@
   in a slot.
 - **Fix:** The default is `pending` in every respect. Neither form waits if the recipient is a wallet, where no code runs.
 - **Cost:** A wallet that estimates each call to a contract sends one in a slot, until chains execute legs as they arrive.
-- **Test:** `TestAnEstimateWaitsOnlyForThePromisedCallsThatMatter`, whose case of a wallet's further call now demands the wait.
+- **Test:** `TestEVMChains` and `TestAReadOfAnEVMChainAtPendingNamesTheEndOfThePromisedLegs`. An estimate now runs on
+  [the state after the promised legs](../evm-engine.md), which has replaced that fix and its tests.
