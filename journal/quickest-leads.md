@@ -20,7 +20,7 @@ formula. A leader is slower than its followers because it leads, and a noisy hos
 | choice | why | the option that lost |
 | --- | --- | --- |
 | Round trips and writes count by their *floor*, the least of 300 to 400 ms. | Noise and queues only add to a sample. Under 40,000 requests a second on a host with a load of over 100, a follower's figure was 0.8 to 1.4 ms, while the p50 of receipts was 12 to 19. | The last sample, which the old rule uses. It suits a threshold of 450 ms, and not one of 5. Not built. |
-| A stall is an oversleep of a 5 ms probe, and counts if stalls fill a tenth of the time while cores are idle. | A floor does not show a process that is stopped half of the time, and idle cores hide it from the old measure of processors. | The event loop's own pauses, which grow with its load. Not built. |
+| A stall is an oversleep of a 5 ms probe, and counts if stalls fill a tenth of the time, unless the process is busy enough to cause them. | A floor does not show a process that is stopped half of the time, and idle cores hide it from the old measure of processors. | The event loop's own pauses, which grow with its load. Not built. |
 | A leader's way to a gateway counts as at most the way through the peer. | The rest is the queue of that gateway's frames. The simulation's test of a loaded leader failed without this. | |
 | While a gateway has its whole budget under way, only stalls count. | In overload every queue stands, and the floors rise too. 120,000 requests a second on 18 cores, twice what they served, moved nothing. | |
 | The patience grows by the round trip to the peer. | When all links became 850 ms slow at once, the peer's old figure won. | Both must agree, as in the old rule. It would need another field. |
@@ -85,13 +85,15 @@ At 2,000 requests a second, on three busy cores, once each:
 | The leader is 80 ms away, ten times in a row | Ten moves, each after about 1.75 s. A hand-over took 130 ms. |
 | Three regions, 30 ms apart, with the gateway beside the leader; in another region; 80 ms apart | A p50 of 34; 67; 87 ms. The check had measured 131 and 337. |
 
-1% of loss at the leader or a gateway changed no p50, and moved nothing.
+1% of loss at the leader or a gateway changed no p50, and moved nothing; with real packets, at 1,000 a second, nor did it raise the p99.
+At 40,000 a second on 18 busy cores, three regions that are 30 ms apart had a p50 of 41 to 94 ms, by 2 s, of which the commit took 32.
 
 ## Wrong guesses
 
 - A write's time was the time since the write before it had ended. A late report of that one made it look short, and the floor found
   those samples: fsyncs of 5 ms moved nothing.
 - A follower could not win if the old rule thought it short of cores. On a busy host it always did, so a distant leader stayed.
+- Stalls counted only while cores were idle. On a busy host, a leader that ran for 2 ms in every 32 then kept the lead.
 - Clients that had probed in vain waited up to 16 s before they looked again. Noise was enough to get them there.
 - The long handicap followed any recovery within 1.25 s. Two faults of 2.5 s then left the third leader without a successor.
 - Between regions, the leader took the round trip for a full link, and [shared its work](sharing.md), which adds hops.
@@ -99,6 +101,8 @@ At 2,000 requests a second, on three busy cores, once each:
 
 ## What is left
 
+- A leader that shares one core with four busy loops made way in one trial of two. In the other, work of low priority left its followers
+  no idle core either, and its p50 rose from 1.3 to 5.3 ms.
 - A gateway that is stopped for 10 ms in every 20 is at the threshold, since the leader's own jitter is 3 to 5 ms on a busy host. Its
   clients left, came back, and left again. At 16 ms in every 20 they stayed away.
 - Clients leave all at once. On 18 busy cores one gateway served only 32,000 of 40,000 requests a second, and refused the rest, as it

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/cores"
 	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 )
 
@@ -61,5 +62,15 @@ func TestAGatewayIsSlowIfItKeepsStallingButNotIfItStallsOnce(t *testing.T) {
 	}
 	if starved, paused := o.SlowRoundTrip("starved"), o.SlowRoundTrip("paused"); starved != 10*ms || paused != ms {
 		t.Errorf("the round trips are %v and %v, want 10 and 1 ms", starved, paused)
+	}
+}
+
+func TestStallsCountUnlessTheProcessIsBusyEnoughToCauseThem(t *testing.T) {
+	for use, want := range map[cores.Use]bool{
+		{Used: 1, Spare: 8}: false, {Used: 0.1, Spare: 0}: false, {Used: 1, Spare: 0}: true, {Used: 3.5, Spare: 8}: true,
+	} {
+		if got := mayHaveStalledItself(use, 4); got != want {
+			t.Errorf("with %+v, it may have stalled itself: %t", use, got)
+		}
 	}
 }

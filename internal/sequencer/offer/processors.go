@@ -33,7 +33,7 @@ const (
 // A Reading describes one ProcessorInterval.
 type Reading struct {
 	cores.Use
-	// Stall is for how long at a time the process was kept from running although cores were idle, as by a quota.
+	// Stall is for how long at a time the process was kept from running, as by a quota, and not by its own work.
 	Stall time.Duration
 }
 
@@ -89,13 +89,18 @@ func WatchProcessors(ctx context.Context, take func(Reading)) {
 		if !ok {
 			continue
 		}
-		// Without room, the probe may have waited for the process's own work.
-		if hasRoom := use.Spare >= 0.5 && use.Used < 0.6*float64(runtime.GOMAXPROCS(0)); !hasRoom {
+		if mayHaveStalledItself(use, runtime.GOMAXPROCS(0)) {
 			stall = 0
 		}
 		take(Reading{use, stall})
 		probe = stallProbe
 	}
+}
+
+// mayHaveStalledItself reports whether the probe may have waited for the process's own work, which any leader would have.
+func mayHaveStalledItself(use cores.Use, threads int) bool {
+	isCrowded := use.Spare < 0.5 && use.Used > 0.25
+	return isCrowded || use.Used > 0.6*float64(threads)
 }
 
 // probeStalls takes one ProcessorInterval, in sleeps of the given length, and returns usualStall of them.
