@@ -1041,6 +1041,7 @@ The command removes the last three from a bug that is no longer open.
 | 2462 | [After an override, a team can stage splits that its surety does not repay](2462-staged-splits-after-an-override.md) | fixed |
 | 2463 | [`lost` says that every copy is damaged, while an oracle serves the block](2463-lost-although-an-oracle-has-it.md) | fixed |
 | 2464 | [A gap in an archive ends late claims for earlier blocks that it has](2464-a-gap-ends-earlier-late-claims.md) | fixed |
+| 2560 | [A sudden long delay between the sequencers can hold requests up for over 3 s](2560-a-sudden-delay-holds-requests-up.md) | open |
 | 2700 | [Tests gave other processes ports that anyone could take](2700-a-test-gave-away-a-port.md) | fixed |
 
 <!-- end of generated -->
