@@ -50,3 +50,14 @@ which the scalar of G makes up for. The tests forge a hint in 14 ways, among the
 
 Digits in the ring of the endomorphism would give the gateway's recovery six bits for an addition instead of five, with
 half the table. By count that saves a tenth of a pass, or under 2% of all processor time.
+
+We counted again for release 6, in additions of four lanes. A pass of recovery is 200 of those.
+
+| | now | by count |
+| --- | --- | --- |
+| Those digits, for a pass. They need 12 entries, not 8, because a lane cannot skip a digit of zero. | 200 | 185 |
+| Straus's method for the leader's 21 signatures of an entry, with one chain of doublings | 780 | 640 |
+| The same for 8 signatures | 400 | 370 |
+
+Each would save about 1% of the nodes' processor time, for another formula that must never be wrong, so neither was built.
+[Filling the passes](recovery-overlaps.md) saved more.

@@ -78,3 +78,31 @@ This profile, in µs a request, had the four threads.
 
 [Hints](hints.md) took signatures from 116 to 76 µs. The sequencers spend their part of that on more frequent entries, and
 settlement takes 11 µs more for its copies. No one part is left whose removal would reach 200 µs.
+
+## Look-ups and nonces, in release 6
+
+A user's review found three slow ways: a status look-up took 41 ms, an estimate on an EVM chain 28, and the SDK's `send` of two
+legs 109, where a bare request took 5.
+
+| cause | change |
+| --- | --- |
+| Look-ups left for the sequencers in rounds 40 ms apart. | A round starts when the one before has ended, after 5 to 40 ms. |
+| Look-ups and estimates waited for the leader's next heartbeat, which comes every 25 ms. | The answer to a query says how far the book has come. We also built a message that asks for an early heartbeat. It gave the same, for more code, and was dropped. |
+| Both clients asked for the nonce of one chain after another, each through the log. | They ask at once, within their turns. |
+
+These are p50 and p95 of 40 calls from Node.js, in ms, in one run each on a shared and very busy Xeon. So they are only hints.
+
+| | release 5, HTTP, 20,000 a second | now, HTTPS, 40,000 a second | now, HTTPS, idle, with a public network's limits |
+| --- | --- | --- | --- |
+| `keelhaul_getReceipt`, for comparison | 17 / 51 | 17 / 30 | 3.1 / 4.3 |
+| the status of a new promise | 50 / 252 | 19 / 246 | 13 / 23 |
+| of an older one | 39 / 72 | 9 / 15 | 7 / 24 |
+| of an unknown hash | 71 / 277 | 18 / 257 | 10 / 15 |
+| `eth_getTransactionByHash`, unknown | 105 / 217 | 65 / 127 | 10 / 13 |
+| the SDK's `send` of two legs | 61 / 152 | 24 / 51 | 18 / 29 |
+| of four | 101 / 224 | 40 / 104 | 24 / 41 |
+| `eth_estimateGas`, on a simulated chain | | 34 / 100 | 3.9 / 6.0 |
+
+HTTPS and the public limits added no wait that we could see. What is left of `send` is mostly the SDK's own 9.5 ms of processor
+time, of which signing takes 2.2 and checking the receipt 2.4. Under load, a transaction that no chain knows must wait until the
+gathered legs have reached the chain, and the gateway asks for that only after 20 and 60 ms. That is now the slowest way.
