@@ -23,8 +23,9 @@ const (
 	// pollRoundSpacing is the least time between two poll rounds. It is therefore the longest that a request waits in
 	// its socket for others to fill a pass.
 	pollRoundSpacing = 150 * time.Microsecond
-	// shortPasses is the longest recovery batch for which the next poll round waits.
-	shortPasses = 2
+	// shortPasses is the longest recovery batch for which the next poll round waits. It must also have at most
+	// shortUnits, which take about a pass to hash.
+	shortPasses, shortUnits = 2, 32
 	// usualPasses is the longest recovery batch while the queue is short. Waking another worker takes about as long.
 	usualPasses = 3
 	// maxPasses is the longest of all. A long queue needs no haste, and longer batches make fewer frames.
@@ -166,7 +167,7 @@ func (q *recoveryQueue) runPollRound(readRequests func()) (sequel poll.Sequel) {
 	q.wakeWorker(now)
 	return poll.Sequel{
 		Work:       func() { q.complete(batch); q.retire() },
-		IsLong:     passes > shortPasses || len(q.underWay) > 1,
+		IsLong:     passes > shortPasses || batch.units > shortUnits || len(q.underWay) > 1,
 		WantsRound: q.isRoundDue,
 	}
 }
