@@ -53,6 +53,9 @@ func BenchmarkWaysIn(b *testing.B) {
 	read := func(method, block string) func(*account) any {
 		return func(a *account) any { return rpcCall(method, a.address, block) }
 	}
+	lookUp := func(method string) func(*account) any {
+		return func(a *account) any { return rpcCall(method, toSelf(a, ferrow).Hash()) } // Nobody has sent it.
+	}
 	large := func(tx *types.DynamicFeeTx) { tx.Data, tx.Gas = make([]byte, 128_000), 1_400_000 }
 	wallet := n.chainURL(ferrow)
 	for _, w := range []way{
@@ -66,6 +69,8 @@ func BenchmarkWaysIn(b *testing.B) {
 		{"16 legs", overSocket, n.url, 8, 200, 1, legs(16)},
 		{"128 KB", overHTTP, n.url, 1, 60, 1, legs(1, large)},
 		{"read nonce", overHTTP, wallet, 16, 500, 1, read("eth_getTransactionCount", "pending")},
+		{"look up status", overHTTP, n.url, 1, 100, 1, lookUp("keelhaul_getTransactionStatus")},
+		{"look up transaction", overHTTP, wallet, 1, 100, 1, lookUp("eth_getTransactionByHash")},
 		{"read balance", overHTTP, wallet, 16, 500, 1, read("eth_getBalance", "latest")},
 	} {
 		b.Run(w.name, func(b *testing.B) { n.timeWay(b, w) })

@@ -57,3 +57,31 @@ cost no time. The spacing no longer matters at this load, because a round takes 
 [Overlapping batches](overlapping-recovery.patch) and [four threads in fixed turns](poll-threads.patch) were each tried and
 dropped: they cost 0.3 to 0.8 cores, and the receipt came no sooner while it waited for a dozen other things. Both woke a
 thread for every batch, and left passes partly empty.
+
+## A sweep of what is left
+
+Once receipts left at the commit, one network switched eight remedies on or off at random every second, as in
+[tail.md](tail.md). These are the effects in percent, from 144 seconds of three runs at 40,000 a second on that EPYC. The host
+withheld up to 3.0, 7.5 and 0.6 cores, so the errors are wide: 8.6 for p50, 9.6 for p99, and 0.8 for processor time.
+
+| | p50 | p99 | processor |
+| --- | --- | --- | --- |
+| another thread takes the next round after one pass, not two | −7.2 | −3.9 | +1.9 |
+| 4 receipts for a goroutine, not 16 | −0.7 | −0.1 | +2.0 |
+| frames are not paced | +9.6 | +13.1 | +0.5 |
+| four more threads | −5.8 | −5.1 | 0.0 |
+| a timer slack of 1 µs | +4.0 | +3.8 | +0.5 |
+| gateways have 12 cores apart from chains, members and oracles | −1.3 | −4.9 | −0.2 |
+| chains have the usual time slices | +3.3 | +6.4 | −0.5 |
+| chains, members and oracles are nice by 10 | +12.6 | +12.5 | +0.3 |
+
+None is a proven gain, so none was kept. **We had guessed wrongly** that sending every frame at once would help: the pace costs
+nothing at these round trips. In the quiet run, receipts took 4.1 ms at p50 and 9.2 at p99, of which decoding to frame was 0.38
+and 2.2. An earlier trial timed the way from the leader's answer to the written receipt: 0.34 ms in the mean, when an
+answer had about 20 receipts. Two thirds of a receipt's cost is the kernel's send. **So both stages miss the aim of 0.1 ms.**
+
+At 100,000 a second, the quiet one of three such runs served everything, at 49 / 532 ms. The other two, with 5.1 and 2.8 cores
+withheld, served 78 and 93%. Gateways took 8.4 cores, all nodes 19, and the load 5.3. Decoding to frame took 4.8 ms at p50,
+and a commit 8.6. So the limit is no longer one worker, but the machine's processor time, of which recovery is about a fifth.
+
+A request is never divided among workers. So one with 16 legs takes four passes in a row, where two threads used to share them.
