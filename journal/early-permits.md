@@ -57,7 +57,8 @@ that sealed without waiting for the successor.
 
 In the sweep of [entry-pace.md](entry-pace.md), asking for every permit changed the median by 0%, +1% and +3% in three runs. It
 cost the leader 4 to 6% more processor time, and each follower 9 to 10%. **We expected 0.3 to 0.5 ms.** The permit's own stage did
-grow from under 0.1 ms to far more, but the commits were 8 to 13% quicker, since that network waited for its disk. Between
+grow from under 0.1 ms to far more, but the commits were 8 to 13% quicker, since that network waited for its disk. In one later run, on
+a busy machine where a write took 0.8 ms, asking cost 18% of the median and 21% of the p99. Between
 distant sequencers the gain is a whole round trip (`TestARequestTakesOneRoundTripToDistantFollowers`).
 
 ## A side effect on the simulation

@@ -41,8 +41,9 @@ The effects are in percent, for the three runs. Differences under about 5% in ti
 - **The disk is the path.** With writes of 1.1 ms, following the disk is a spacing of 1 ms, so the first row compares like with like.
   We kept it since it needs no tuning for a quicker disk. That gain is not measured.
 - A commit takes two writes, because a follower's disk is as busy as the leader's, and out of step with it. With one entry at a
-  time it fell by 6 to 23%, and the queue grew by more. Entries every 0.4 ms should save about 0.2 ms, for about 0.6 cores. We lacked a
-  quiet machine to try that.
+  time it fell by 6 to 23%, and the queue grew by more. We expected entries every 0.45 ms to save about 0.2 ms. In one later run on a busy
+  machine with AVX-512, where a write took 0.8 ms, the leader's stages gained 2%, and the gateway's p50 lost 8%. Every 0.2 ms gave
+  5% and 7%, for a tenth more processor time. A spacing of 0.9 ms again made no difference.
 - The check already ends before the commit. Collections and checkpoints do not make the tail.
 - Cores of their own cut the p99 of the gateways' decoding by 21, 25 and 41%. We let the gateways also use the last twelve cores,
   since they need over ten at 100,000 a second. That variant was not measured.
