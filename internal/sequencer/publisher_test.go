@@ -91,3 +91,16 @@ func TestAPromiseIsShownOnlyOnceItsChainsHaveTheLegs(t *testing.T) {
 		t.Errorf("%d messages were sent after the readers had gone", messages)
 	}
 }
+
+func TestAReaderThatFollowsAnotherWaitsForNoHeartbeat(t *testing.T) {
+	c := newCluster(t)
+	readers := &c.follower().readers
+	for i := range 5 {
+		*readers = testReaders{exist: true}
+		if c.run(4 * clusterStep); readers.next == 0 {
+			t.Fatalf("reader %d has had no release", i)
+		}
+		readers.exist = false
+		c.step()
+	}
+}

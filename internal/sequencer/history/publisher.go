@@ -148,7 +148,11 @@ func (r *Publisher) Flush(now time.Time, isServing bool) {
 		r.pending, r.released = nil, protocol.Decided{}
 	}
 	r.publishHeard(now)
-	if !hasReaders || now.Sub(r.askedAt) < timing.HeartbeatInterval {
+	if !hasReaders {
+		r.askedAt = time.Time{} // The next reader, which may be a look-up, needs a new release at once.
+		return
+	}
+	if now.Sub(r.askedAt) < timing.HeartbeatInterval {
 		return
 	}
 	r.askedAt = now
