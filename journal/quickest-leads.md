@@ -85,6 +85,9 @@ At 2,000 requests a second, on three busy cores, once each:
 | The leader is 80 ms away, ten times in a row | Ten moves, each after about 1.75 s. A hand-over took 130 ms. |
 | Three regions, 30 ms apart, with the gateway beside the leader; in another region; 80 ms apart | A p50 of 34; 67; 87 ms. The check had measured 131 and 337. |
 
+`workloads/slow.json`, scaled to 2,500 a second on those cores, refused nothing. The p99 was 18 to 33 ms in its eleven faults, and 24 without.
+`workloads/power.json`, at 3,000 a second, was back 0.8 to 1.4 s after each start. Both audits were clean.
+
 1% of loss at the leader or a gateway changed no p50, and moved nothing; with real packets, at 1,000 a second, nor did it raise the p99.
 At 40,000 a second on 18 busy cores, three regions that are 30 ms apart had a p50 of 41 to 94 ms, by 2 s, of which the commit took 32.
 

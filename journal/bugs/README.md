@@ -1042,6 +1042,8 @@ The command removes the last three from a bug that is no longer open.
 | 2463 | [`lost` says that every copy is damaged, while an oracle serves the block](2463-lost-although-an-oracle-has-it.md) | fixed |
 | 2464 | [A gap in an archive ends late claims for earlier blocks that it has](2464-a-gap-ends-earlier-late-claims.md) | fixed |
 | 2560 | [A sudden long delay between the sequencers can hold requests up for over 3 s](2560-a-sudden-delay-holds-requests-up.md) | open |
+| 2580 | [A link that suddenly gets longer refuses a few requests for the next block](2580-sudden-distance-refuses-next-block.md) | open |
+| 2581 | [One gap of 413 ms at full load has no known cause](2581-unexplained-gap-after-a-distant-gateway.md) | open |
 | 2700 | [Tests gave other processes ports that anyone could take](2700-a-test-gave-away-a-port.md) | fixed |
 
 <!-- end of generated -->
