@@ -51,6 +51,24 @@ wait hid that, so deleting every wait would have broken a wallet that unwraps et
 
 ## Figures
 
+**The engine alone**, by `BenchmarkTokenTransfers`: transfers between 200,000 holders, in 4 to 8 blocks of 2 s. The engine and its driver shared four
+cores of a quiet AMD EPYC, and the rates ran side by side on one disk. Old and new took turns, three times. For geth, the same benchmark ran on
+57d12d85, which drives geth as 3f7daad9 does, and a result counts once its block is executed.
+
+| | geth | the engine |
+| --- | --- | --- |
+| Most transfers a second | 2,010; 1,887; 1,858 | **7,563; 6,974; 7,120** |
+| At 1,000 a second, from arrival to result, p50 | 2,304; 2,340; 2,308 ms | 1.0; 1.1; 1.0 ms |
+| The same, p99 | 3,288; 3,358; 3,306 ms | **8.4; 8.0; 7.4 ms** |
+| A seal of those 2,000, p50 | 974; 1,043; 996 ms | 309; 356; 310 ms |
+| At 5,000 a second, p50 | It falls behind. | 1.6; 1.6; 1.5 ms |
+| The same, p99 | | **62; 89; 65 ms**, which misses the target of 50 |
+| A seal of those 10,000, p50 | 4,667; 4,888; 4,870 ms | 1,257; 1,542; 1,420 ms |
+
+The tail is probably the executor's wait for a core while a seal takes all four. With 16 threads for Go on the same cores it was 47, 60 and 63 ms. That is too
+little to rely on, and on a busy machine 32 threads made it far worse, so the default stays. A seal at 5,000 a second is also close to the 1.7 s
+beyond which the next results would be held back.
+
 **On real networks**, on a machine that others were using, one run each. A client sent token transfers over HTTP at a fixed rate, first without
 `result` and then with it. No result was null.
 
@@ -72,7 +90,7 @@ the load. The machine was too busy to compare the promises' latency.
 | Close the library's pool, which recovered every sender again | 16% of the engine's processor time, by its profile | yes |
 | Write trie nodes past the library's cache | A seal's p50 fell from 1,159 to 926 ms, and its worst stayed at 1.3 s. But it took 2.15 cores in place of 1.8. One run each. | no: "Write a block's trie nodes past the library's cache" was reverted in the next commit |
 
-At that rate the executor takes a third of a core, or 70 µs a leg, so it alone could do 14,000 a second. The seal is the limit: 115 µs a leg of
+At that rate the executor takes a third of a core, or 70 µs a leg, so it alone could do 14,000 a second. The seal is the limit: 115 to 150 µs a leg of
 elapsed time, nearly all in tries and the store. The index of logs takes 11% of the processor time.
 
 ## What failed, and wrong guesses
