@@ -63,12 +63,13 @@ const transfer = (nonce) => account.signTransaction({ chainId: Number(chains[1].
 const [, { openBlock }] = await call('keelhaul_slots')
 const limits = { blocks: [{ chainId: chains[1].chainId, min: openBlock }], expiresAtMs: toHex(Date.now() + 600_000) }
 await call('keelhaul_quote', { legs: [{ chainId: chains[1].chainId, to: account.address, gas: '0x7000', data: '0x01' }], penalty: '0x9' })
-const options = { minPenalty: '0x1', penalty: toHex(10n ** 18n), beneficiary: account.address, acceptLowerPenalty: true, salt: zeroHash, ...limits }
-const { promise } = await call('keelhaul_promise', { txs: [await transfer(0)], maxBlocksAhead: '0x3', ...options })
+const options = { minPenalty: '0x1', penalty: toHex(10n ** 18n), beneficiary: account.address, acceptLowerPenalty: true, waitFor: 'delivered', salt: zeroHash, ...limits }
+const { promise } = await call('keelhaul_promise', { txs: [await transfer(0)], maxBlocksAhead: '0x3', result: true, ...options })
 await call('eth_sendBundle', { txs: [await transfer(1)], blockNumber: toHex(BigInt(openBlock) + 8n), minTimestamp: 1, maxTimestamp: 2 ** 40, ...options })
 await call('keelhaul_getReceipt', promise.requestId)
 await call('keelhaul_getReceipt', zeroHash)
 await call('keelhaul_getReceipt', promise.requestId, 'latest')
+await call('keelhaul_getReceipt', promise.requestId, 'latest', true)
 
 await call('keelhaul_getTransactionStatus', promise.legs[0].txHash)
 await call('keelhaul_getTransactionStatus', promise.requestId)
