@@ -106,6 +106,9 @@ A few terms recur:
   until just before the deadline.
 - [one-rule-for-sealing.md](one-rule-for-sealing.md): A chain seals what the decided log shows complete, and otherwise waits until
   just before the deadline. Receipts wait for an fsync at their chains. Early permits are gone.
+- [receipt-at-the-commit.md](receipt-at-the-commit.md): A receipt waits for no chain, unless its client asks. Legs gather for 25 ms, and are
+  written once.
+- [relayed-legs.md](relayed-legs.md): A chain that reaches no sequencer fetches signed legs through settlement's members.
 - [standbys.md](standbys.md): Both nodes of a chain seal, with no election. Gateways hold requests while a lone one restarts.
 - [eras.md](eras.md): Settlement issues the sequencers' eras, and an override starts an empty log.
 - [waits-tried.md](waits-tried.md): Seven prototypes that end a wait were dropped as unsafe or unfinished.

@@ -2,7 +2,7 @@
 
 The leader writes an entry's legs to the chains' sockets before it signs the entry's receipts, but it does not wait for
 the chains to acknowledge them. A signed promise therefore survives the death of all sequencer processes, though not
-always the loss of all their machines. [The leader now waits](permits.md).
+always the loss of all their machines. [The leader then waited](permits.md), and now [a client chooses](receipt-at-the-commit.md).
 
 ## The problem
 

@@ -21,6 +21,8 @@ longer. So does, by two, a node that has heard settlement for under a second, si
 
 ## Receipts
 
+Since release 6, only [a client that asks](receipt-at-the-commit.md) waits for this.
+
 | option | verdict |
 | --- | --- |
 | Acknowledge legs after an fsync of the log of blocks. | Not built. Receipts would wait for verification and the event loop, and legs could no longer be verified in large batches. |
