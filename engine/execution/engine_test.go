@@ -5,8 +5,10 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/triedb"
 
@@ -72,6 +74,21 @@ func TestAForecastThatChangesReachesTheLaterLegs(t *testing.T) {
 	want(t, "what the leg has seen", r.stored(contract), genesis.Ether(1).Bytes32())
 	r.feed(paying(one, carol), two)
 	want(t, "what the leg has seen", r.stored(contract), common.Hash{})
+}
+
+func TestABlockThatIsMadeAnewReachesTheLaterLegs(t *testing.T) {
+	r, twin := newRig(t), newRig(t)
+	leg, contract := r.run(storeBobsBalance)
+	one, two, three := r.block(1), r.block(2), r.block(3, leg)
+	r.feed(one, two, three)
+	want(t, "the error of the first seal", r.Seal(&engineapi.Order{Block: one, Parent: r.chain.Genesis().Hash()}, new(engineapi.Sealed)), nil)
+	twin.seal(paying(one, bob))
+	for _, chain := range []*core.BlockChain{r.chain, r.judge} {
+		must(chain.InsertChain(types.Blocks{twin.chain.GetBlockByNumber(1)}))
+	}
+	r.seal(two) // The executor has missed the feed that names the twin's block.
+	r.feed(three)
+	want(t, "what the leg has seen", r.stored(contract), genesis.Ether(1).Bytes32())
 }
 
 func TestASealDoesNotTakeOtherLegsThanItsOwn(t *testing.T) {

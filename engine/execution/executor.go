@@ -118,20 +118,24 @@ func (x *executor) keep(blocks int) {
 
 // moveTo puts another sealed block below the open ones. It keeps those after it, if it was sealed from those before them.
 func (x *executor) moveTo(parent common.Hash) (err error) {
+	var below common.Hash // the block that the first open one must have been sealed on
+	if x.sealed != nil {
+		below = x.sealed.header().Hash()
+	}
 	if x.sealed, err = viewOf(x.engine.chain, parent); err != nil {
 		return err
 	}
 	for len(x.open) > 0 {
 		first := x.open[0]
 		sealed := first.sealedAs.Load()
-		if sealed == nil || len(first.done()) != len(sealed.Transactions()) {
+		if sealed == nil || sealed.ParentHash() != below || len(first.done()) != len(sealed.Transactions()) {
 			break
 		}
 		x.suspect(first.below.view)
 		for _, w := range sealed.Withdrawals() {
 			x.suspects.accounts[w.Address] = struct{}{}
 		}
-		if x.open = slices.Clone(x.open[1:]); sealed.Hash() == parent {
+		if x.open, below = slices.Clone(x.open[1:]), sealed.Hash(); below == parent {
 			return nil
 		}
 	}

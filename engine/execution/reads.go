@@ -8,8 +8,11 @@ import (
 	"reflect"
 	"strings"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/eth"
 	"github.com/ethereum/go-ethereum/rpc"
 
@@ -120,6 +123,26 @@ func (b pendingBackend) HeaderByNumber(_ context.Context, number rpc.BlockNumber
 		return nil, errors.New("a read at pending names no other tag")
 	}
 	return b.view.headerAt(uint64(number))
+}
+
+// GetEVM gives a context to eth_createAccessList, which brings none. The library would look for the hashes of blocks in the stored
+// chain, which lacks the open ones.
+func (b pendingBackend) GetEVM(ctx context.Context, s *state.StateDB, header *types.Header, config *vm.Config, block *vm.BlockContext) *vm.EVM {
+	if block == nil {
+		block = new(core.NewEVMBlockContext(header, viewChain{b.view.chain, b.view}, nil))
+	}
+	return b.EthAPIBackend.GetEVM(ctx, s, header, config, block)
+}
+
+// A viewChain is the stored chain with the open blocks of a view.
+type viewChain struct {
+	*core.BlockChain
+	view *view
+}
+
+func (c viewChain) GetHeader(_ common.Hash, number uint64) *types.Header {
+	header, _ := c.view.headerAt(number) // The library takes no error here.
+	return header
 }
 
 type notReadyError struct{ error }
