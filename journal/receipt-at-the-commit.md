@@ -25,7 +25,7 @@ All runs played steady.json at 40,000 a second, served every request, and had a 
 
 The median fell by 3.5 ms, and the nodes took 1.2 cores less. The ranges of the p99 overlap. A chain 10 ms away no longer slows the others.
 
-**Each leg written once** (488e798e against its parent, one run each on a shared machine, whose latencies say nothing). The chains wrote 28 MB/s in place of 52, on the
+**Each leg written once** (one run of 488e798e against two of its parent, on a shared machine, whose latencies say nothing). The chains wrote 28 MB/s in place of 52, on the
 same cores. By their constants, six chains now fsync their legs 60 times a second, in place of 240 after the first change.
 
 **One goroutine signs and writes an answer** (058716de), in place of three. It was not timed by itself.
@@ -53,7 +53,7 @@ since the next leader may have another log, in which the same position holds ano
 - **The leader alone streams them.** Followers had done so above 95,000 requests a second, with watches on their progress. In batches, the legs cost the leader
   under 0.15 of its 1.9 cores when 100,000 were offered, and 2% of its event loop. So there was nothing to gain that a hop and a failover of its own would be worth, and
   an EVM chain needs its legs within a millisecond. This rests on a profile. We did not time the two against each other.
-- **The chain fsyncs its log of blocks**, every 100 ms, and at once for an awaited leg. A pong says how far that has come, so a slow disk no longer makes a chain lag.
+- **The chain fsyncs its log of blocks**, every 100 ms, and at once for an awaited leg. A pong says how far that has come, and does not wait for the disk.
 - **Readers of the stream wait for every leg.** Our first version then sent each entry's legs at once, so a single reader brought back all the fsyncs. For readers, legs now
   gather for 5 ms. Their events came 5.9 ms after the receipt at the median, and 13.9 at p99, on those four cores.
 - Clients can still ask for an fsync for each entry. With 5% of 40,000 requests waiting, the chains took 1.4 cores in place of 0.9.
@@ -72,6 +72,13 @@ since the next leader may have another log, in which the same position holds ano
 
 The cut-off and the rule for sealing needed no change. A leg leaves at least 245 ms before its seal, and the block waits for it in any case. The numbers
 and blocks that an override skips never depended on what the chains had.
+
+## What an independent check found
+
+- We guessed that a chain whose fsync hangs could be left to the limit on finality. It got promises for 17 s, and ten times as many legs broke
+  ([bug 2741](bugs/2741-promises-on-a-chain-whose-fsync-hangs.md)).
+- The gateway asked whether a request waits for its delivery, also for the placeholder of one that it had given up, and crashed
+  ([bug 2740](bugs/2740-gateway-dies-of-a-late-promise.md)). No simulation had shown that.
 
 ## What it costs
 
