@@ -328,7 +328,11 @@ async function send<T>(link: Link, method: Method, calls: RpcCall<T>[], isRetry:
     answers = isWholeRefusal ? calls.map((_, id) => ({ id, error: answered.error })) : answered
   } catch (cause) {
     const fact = cause instanceof StatusError ? `${cause.message} with no JSON-RPC result; check the URL` : 'does not answer'
-    for (const call of calls) call.outcome = { error: new Error(`${link.origin} ${fact}`, { cause }) }
+    for (const call of calls) {
+      // A proxy's refusal tells the user more than a later attempt that was lost.
+      if (call.outcome.error?.cause instanceof StatusError && !(cause instanceof StatusError)) continue
+      call.outcome = { error: new Error(`${link.origin} ${fact}`, { cause }) }
+    }
     return
   }
   const answeredMs = Date.now()

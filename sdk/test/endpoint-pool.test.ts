@@ -3,7 +3,7 @@ import assert from 'node:assert/strict'
 import { test } from 'node:test'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { createClient, http, zeroHash } from 'viem'
-import { EndpointPool } from '../src/endpoint-pool.js'
+import { callTimeoutMs, EndpointPool } from '../src/endpoint-pool.js'
 import { limpsBeside, type Way } from '../src/limp.js'
 import { Turns } from '../src/pacing.js'
 import { readCases, scripted, serve, serveMethods } from './support.js'
@@ -43,6 +43,17 @@ test('a client turns to a listed gateway, with its API key, when its own has gon
   gone = true
   await client.keelhaul.getSlots()
   assert.deepEqual(asked, ['/?key=k'])
+})
+
+test("a proxy's refusal is named even if the last attempt gets no answer", async (t) => {
+  t.mock.timers.enable({ apis: ['Date'] })
+  let attempts = 0
+  const proxy = await serve(t, (_, response) => {
+    if (++attempts === 1) return void response.writeHead(401).end()
+    t.mock.timers.tick(callTimeoutMs)
+    response.destroy()
+  })
+  await assert.rejects(new EndpointPool([proxy]).call({ name: 'who' }, String), /answered 401 Unauthorized/)
 })
 
 test('a slow link is not taken for silence', async (t) => {
