@@ -66,7 +66,11 @@ type reads struct {
 	hasGuessed bool
 }
 
+// Account reads an account only once. The EVM asks for a missing one at each use, for 100 gas, and a read may pass 128 layers.
 func (r *reads) Account(address common.Address) (*types.StateAccount, error) {
+	if a, isRead := r.accounts[address]; isRead {
+		return a.stateAccount(), nil
+	}
 	a, err := r.view.account(address)
 	r.accounts[address] = a
 	return a.stateAccount(), err

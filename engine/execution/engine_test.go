@@ -43,6 +43,28 @@ func TestEachLegIsExecutedOnce(t *testing.T) {
 	want(t, "the count of executions", r.executed.Load(), 5)
 }
 
+// A countingReader counts the reads of each account.
+type countingReader struct {
+	state.Reader
+	reads map[common.Address]int
+}
+
+func (c countingReader) Account(address common.Address) (*types.StateAccount, error) {
+	c.reads[address]++
+	return c.Reader.Account(address)
+}
+
+func TestAMissingAccountIsReadOnce(t *testing.T) {
+	r := newRig(t)
+	v, reads := must(viewOf(r.chain, r.chain.Genesis().Hash())), map[common.Address]int{}
+	v.sealed = countingReader{v.sealed, reads}
+	at := r.block(1).Context
+	b := must(newBlock(at, must(v.opening(at, nil))))
+	leg, _ := r.run(fmt.Sprintf("5b73%x31505f56", bob)) // It reads Bob's balance until its gas ends.
+	want(t, "the error", b.run(leg), nil)
+	want(t, "the count of reads", reads[bob], 1)
+}
+
 func TestALegThatHasSeenAWrongForecastRunsAgain(t *testing.T) {
 	for name, code := range map[string]string{"a payment": storeBobsBalance, "BLOCKHASH": storeParentsHash, "the history": storeFromHistory} {
 		for _, isFedAgain := range []bool{false, true} {

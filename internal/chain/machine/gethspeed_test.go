@@ -48,6 +48,7 @@ func BenchmarkSlowContracts(b *testing.B) {
 		"keccak":   {"", strings.Repeat("5a5f5260875f2050", 50)},
 		"mulmod":   {ones + "80600119" + "17", strings.Repeat("8181800950", 100)},
 		"balance":  {"", strings.Repeat("5a3150", 50)},
+		"missing":  {"", strings.Repeat("5f5f5f5f60ff5af450", 50)}, // DELEGATECALL of an account that does not exist
 		"sstore":   {"", "5a5a55"},
 		"create":   {"", "5f5f5ff050"},
 		"identity": {"", precompile(4, 0)},
