@@ -217,10 +217,23 @@ func (c *Client) Slots(ctx context.Context) (slots []Slot, err error) {
 // Nonce returns the next nonce of an address on the chain with that name. Transactions that are promised and not yet
 // included count as used.
 func (c *Client) Nonce(ctx context.Context, chain string, address common.Address) (uint64, error) {
+	return c.nonceAt(ctx, chain, address, "pending")
+}
+
+// senderNonce is Nonce for an address that has a key. Unless it is told so, an EVM chain first executes all promised legs, which
+// might create a contract there.
+func (c *Client) senderNonce(ctx context.Context, name string, sender common.Address) (uint64, error) {
+	if chain, _ := c.Network().Chain(name); chain.EVM {
+		return c.nonceAt(ctx, name, sender, map[string]any{"blockNumber": "pending", "isSender": true})
+	}
+	return c.Nonce(ctx, name, sender)
+}
+
+func (c *Client) nonceAt(ctx context.Context, chain string, address common.Address, block any) (uint64, error) {
 	var nonce hexutil.Uint64
 	m := chainRead(chain, "eth_getTransactionCount")
 	m.limits = []limit{{"nonces of " + chain, nonceTurns}, requestLimit} // The leader answers, and not the chain.
-	err := c.gateways.call(ctx, m, &nonce, address, "pending")
+	err := c.gateways.call(ctx, m, &nonce, address, block)
 	return uint64(nonce), err
 }
 

@@ -298,7 +298,7 @@ func (r *replacer) isBlocked(ctx context.Context) bool {
 		if !isFree(use) {
 			return false
 		}
-		next, err := r.pipeline.client.Nonce(ctx, use.chain, use.sender)
+		next, err := r.pipeline.client.senderNonce(ctx, use.chain, use.sender)
 		return err != nil || next > use.nonce
 	})
 }

@@ -1048,7 +1048,7 @@ The command removes the last three from a bug that is no longer open.
 | 2740 | [A gateway dies if a waiting request gets its promise after the gateway has given it up](2740-gateway-dies-of-a-late-promise.md) | open |
 | 2741 | [A chain whose fsync hangs gets promises for 17 s more](2741-promises-on-a-chain-whose-fsync-hangs.md) | open |
 | 2760 | [A lost attempt hides a proxy's refusal in the SDK's error](2760-a-lost-attempt-hides-a-proxys-refusal.md) | fixed |
-| 2800 | [A stranger's slow contracts delay the first promise of every new sender](2800-slow-contracts-delay-a-new-senders-promise.md) | open |
+| 2800 | [A stranger's slow contracts delay the first promise of every new sender](2800-slow-contracts-delay-a-new-senders-promise.md) | partly fixed |
 | 2801 | [An access list at `pending` sees zero for the hashes of sealed blocks](2801-an-access-list-at-pending-sees-no-block-hashes.md) | fixed |
 | 2802 | [Open blocks can keep what they read from a block that was then made anew](2802-open-blocks-outlive-a-block-that-is-made-anew.md) | fixed |
 | 2803 | [Calls of a deleted account run at 2.5 million gas a second](2803-a-missing-account-makes-a-contract-very-slow.md) | fixed |

@@ -234,9 +234,12 @@ export class Gateways {
     return slots
   }
 
+  /** The address must have a key. Unless it is told so, an EVM chain first executes all promised legs, which might create a contract there. */
   async nonce(chain: string, address: Address, { brief = false } = {}): Promise<number> {
     const method = { name: 'eth_getTransactionCount', path: `chain/${chain}`, brief, urgent: true }
-    return Number(await this.pool.call(method, (nonce) => parseQuantity(nonce), address, 'pending'))
+    const isEvm = this.known?.chains.some(({ name, engine }) => name === chain && engine === 'evm')
+    const block = isEvm ? { blockNumber: 'pending', isSender: true } : 'pending'
+    return Number(await this.pool.call(method, (nonce) => parseQuantity(nonce), address, block))
   }
 
   /**

@@ -216,3 +216,18 @@ test('chains may join, change and leave, but none may be redefined or forgotten'
   assert.deepEqual(withChainsOf(network, later).chains, [...network.chains, added])
   await checkReceipt(later, await receiptWith(), { txs })
 })
+
+test('an EVM chain is asked for the nonce of a sender, which waits for no execution', async (t) => {
+  const blocks: unknown[] = []
+  const url = await serveMethods(t, {
+    keelhaul_network: () => ({ ...network, chains: network.chains.map((chain) => ({ ...chain, engine: 'evm' })) }),
+    keelhaul_slots: () => [],
+    eth_getTransactionCount: (_: string, block: unknown) => {
+      blocks.push(block)
+      return 'malformed'
+    },
+  })
+  const { keelhaul } = createClient({ account, transport: http(url) }).extend(keelhaulActions())
+  await assert.rejects(keelhaul.send({ calls: [{ chain: '1', to: zeroAddress }] }), { reason: 'malformed' })
+  assert.deepEqual(blocks, [{ blockNumber: 'pending', isSender: true }])
+})

@@ -92,6 +92,17 @@ func TestAReadOfAnEVMChainAtPendingNamesTheEndOfThePromisedLegs(t *testing.T) {
 	expect("latest", "eth_call", tx)
 }
 
+func TestANewSendersNonceWaitsForNoExecution(t *testing.T) {
+	url := serveEVM(t, map[string]func(jsonrpc.Params) any{"keelhaul_atPending": func(jsonrpc.Params) any { return refusal.Unavailable }})
+	for _, isSender := range []bool{false, true} {
+		var nonce string
+		block := map[string]any{"blockNumber": "pending", "isSender": isSender}
+		if err := jsonrpc.Call(t.Context(), url, &nonce, "eth_getTransactionCount", common.Address{1}, block); (nonce == "0x0") != isSender {
+			t.Errorf("with %v the nonce is %q, and the error %v", block, nonce, err)
+		}
+	}
+}
+
 func TestAnEstimateWaitsOnlyForEtherThatTheBookLacks(t *testing.T) {
 	for value, waits := range map[string]bool{"0x0": false, "0x5": false, "0x6": true} {
 		var isShown atomic.Bool

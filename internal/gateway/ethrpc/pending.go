@@ -36,10 +36,17 @@ func (e *endpoint) transactionCount(ctx context.Context, p jsonrpc.Params) (any,
 	}
 	nonce, err := e.pendingNonce(ctx, address)
 	// The book counts only legs, which a contract never sends. It counts credits as those of the filler.
-	if err == nil && e.isEVM() && (nonce == 0 || address == genesis.Filler) {
+	if err == nil && e.isEVM() && (nonce == 0 && !namesASender(p[1]) || address == genesis.Filler) {
 		return e.relayAtPending(ctx, "eth_getTransactionCount", p)
 	}
 	return nonce, err
+}
+
+// namesASender reports whether a block parameter vouches that the account has a key. It is then no contract, so its nonce need not
+// wait for anybody's legs to be executed.
+func namesASender(parameter json.RawMessage) bool {
+	var block struct{ IsSender bool }
+	return json.Unmarshal(parameter, &block) == nil && block.IsSender
 }
 
 // balance implements eth_getBalance.
