@@ -1,10 +1,9 @@
 import { InvalidReceiptError, keelhaulActions, type Network, type Reason } from '@keelhaul/sdk'
 import { readFileSync } from 'node:fs'
-import { json } from 'node:stream/consumers'
 import { type TestContext } from 'node:test'
 import { createClient, http, toHex } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
-import { type Methods, serve, serveMethods } from './support.js'
+import { type Methods, serveBatches, serveMethods } from './support.js'
 
 export const vectors = JSON.parse(readFileSync(new URL('../../../promise/testdata/receipts.json', import.meta.url), 'utf8'))
 export const signer = privateKeyToAccount(generatePrivateKey())
@@ -37,10 +36,8 @@ export const [{ txs, receipt: good }] = vectors.valid
  * `keelhaul_network` and `keelhaul_slots` outside the script.
  */
 export function gateway(t: TestContext, ...script: (Reason | 'crash' | 'silence' | object)[]) {
-  return serve(t, async (request, response) => {
-    if (request.method === 'GET') return void response.end() // A probe has no calls.
+  return serveBatches(t, ([{ id, method }], response) => {
     const described = JSON.parse(JSON.stringify(network, (_, v) => (typeof v === 'bigint' ? toHex(v) : v)))
-    const [{ id, method }] = (await json(request)) as [{ id: number; method: string }]
     const unscripted = { keelhaul_network: described, keelhaul_slots: [] }[method]
     const answer = unscripted ?? (script.length > 1 ? script.shift() : script[0])
     if (answer === 'crash') response.destroy()

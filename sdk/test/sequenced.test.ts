@@ -1,13 +1,12 @@
 import { keelhaulActions } from '@keelhaul/sdk'
 import assert from 'node:assert/strict'
 import { createRequire } from 'node:module'
-import { json } from 'node:stream/consumers'
 import { type TestContext, test } from 'node:test'
 import { createClient, http, zeroHash } from 'viem'
 import { sleep } from '../src/pacing.js'
 import { toJson } from '../src/receipt.js'
 import { clientOf, domain, network } from './mock-network.js'
-import { scripted, serve } from './support.js'
+import { scripted, serveBatches } from './support.js'
 
 const limit = () => AbortSignal.timeout(30_000)
 
@@ -24,11 +23,10 @@ async function slowGateway(t: TestContext, ifAsksForAge = 'pruned', changesOfBlo
       const message = from ? { error: { message: from, data: { reason: 'pruned' } } } : { params: { result: { next: '0x9' } } }
       socket.send(JSON.stringify(message))
     })
-  const url = await serve(
+  const url = await serveBatches(
     t,
-    async (request, response) => {
-      const [{ id, method, params }] = (await json(request)) as [{ id: number; method: string; params: [string] }]
-      const result = method === 'keelhaul_network' ? network : { ...block, ...changesOfBlock(params[0]) }
+    ([{ id, method, params }], response) => {
+      const result = method === 'keelhaul_network' ? network : { ...block, ...changesOfBlock(String(params[0])) }
       response.end(`[{"id":${id},"result":${toJson(result)}}]`)
     },
     (request, socket, head) => sockets.handleUpgrade(request, socket, head, subscribe),

@@ -1,6 +1,6 @@
 import { hashBatch, hashPromise, type Domain, type Receipt, type Statement } from '@keelhaul/sdk'
 import { readFileSync } from 'node:fs'
-import { createServer, type RequestListener } from 'node:http'
+import { createServer, type RequestListener, type ServerResponse } from 'node:http'
 import type { AddressInfo } from 'node:net'
 import { json } from 'node:stream/consumers'
 import type { TestContext } from 'node:test'
@@ -27,14 +27,28 @@ export async function serve(t: TestContext, listener: RequestListener, upgrade?:
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`
 }
 
+type Call = { id: number; method: string; params: never[] }
+type BatchListener = (calls: [Call, ...Call[]], response: ServerResponse) => unknown
+
+/**
+ * Is `serve` for a listener that knows only batches. On a slow host a client also sends probes, which have no calls, and
+ * tries viem's transport, which sends a single one.
+ */
+export function serveBatches(t: TestContext, listener: BatchListener, upgrade?: (...event: unknown[]) => void) {
+  const takeBatch: RequestListener = async (request, response) => {
+    if (request.method === 'GET') return void response.end()
+    const calls = (await json(request)) as Call | [Call]
+    await (Array.isArray(calls) ? listener(calls, response) : response.writeHead(400).end())
+  }
+  return serve(t, takeBatch, upgrade)
+}
+
 /** A method returns its result, or else the reason for which it refuses. */
 export type Methods = Record<string, (...params: never[]) => unknown>
 
 /** Serves JSON-RPC batches until the test ends, and returns the URL. */
 export function serveMethods(t: TestContext, methods: Methods): Promise<string> {
-  return serve(t, async (request, response) => {
-    if (request.method === 'GET') return void response.end() // A probe has no calls.
-    const calls = (await json(request)) as { id: number; method: string; params: never[] }[]
+  return serveBatches(t, async (calls, response) => {
     const answers = calls.map(async ({ id, method, params }) => {
       const result = await methods[method]?.(...params)
       if (result instanceof Object && 'error' in result) return { id, ...result }
