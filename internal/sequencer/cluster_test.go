@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
+	"github.com/keelhaul/keelhaul/internal/platform/witness"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/sequencer/answer"
 	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
@@ -92,6 +93,7 @@ type replica struct {
 	hardState storage.HardState // as last written
 	anchor    storage.Anchor    // as last written
 	keys      *witnesses.VoucherKeys
+	lost      witness.Stop
 	log       []*pb.Entry // as last written, from index 1 on
 }
 
@@ -186,12 +188,12 @@ func newClusterWith(t *testing.T, edit func(*genesis.Genesis), names ...string) 
 
 // start runs a new process for a replica, on all that the replica has written so far.
 func (c *cluster) start(r *replica) {
-	*r = replica{cluster: c, name: r.name, hardState: r.hardState, log: r.log, anchor: r.anchor, keys: r.keys}
+	*r = replica{cluster: c, name: r.name, hardState: r.hardState, log: r.log, anchor: r.anchor, keys: r.keys, lost: r.lost}
 	seed := c.starts
 	c.starts++
 	quiet := slog.New(slog.DiscardHandler)
 	r.Sequencer = New(c.network, r.name, epochs.Log{}, seed, r, quiet)
-	r.voucherKeys = r.keys
+	r.voucherKeys, r.historyLost = r.keys, &r.lost
 	settings := raftlog.Config{
 		Self: r.name, ElectionTimeout: c.network.Tuning.Election, TolerableDelay: offer.TolerableDelay, Seed: seed, Log: quiet,
 		CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, MemoryBytes: 1 << 30,

@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
+	"github.com/keelhaul/keelhaul/internal/platform/witness"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
 	"github.com/keelhaul/keelhaul/internal/sequencer/offer"
@@ -39,6 +40,9 @@ func (h *nodeHost) openLog(log epochs.Log) (*Sequencer, *storage.Files, error) {
 	files, stored, err := storage.OpenFiles(disk.OS, epochs.LogDir(h.DataDir, log.Era), options)
 	if err != nil {
 		return nil, nil, err
+	}
+	if s.historyLost, err = witness.OpenStop(epochs.LogDir(h.DataDir, log.Era), h.Logger); err != nil {
+		return nil, files, err
 	}
 	h.Logger.Info("log checked", "took", time.Since(began).Round(time.Millisecond))
 	raftConfig := raftlog.Config{

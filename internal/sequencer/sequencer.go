@@ -8,6 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/witness"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/sequencer/book"
 	"github.com/keelhaul/keelhaul/internal/sequencer/chains"
@@ -36,6 +37,7 @@ type Sequencer struct {
 	host        Host
 	logger      *slog.Logger
 	voucherKeys *witnesses.VoucherKeys
+	historyLost *witness.Stop
 
 	now         time.Time // the time given to the current call of Receive, Tick or Flush
 	peers       []string  // the names of the other sequencers, as of the last Tick
@@ -72,7 +74,7 @@ type Sequencer struct {
 func New(network *config.Network, name string, log epochs.Log, seed uint64, host Host, logger *slog.Logger) *Sequencer {
 	peers := slices.DeleteFunc(network.Names(config.Sequencer), func(peer string) bool { return peer == name })
 	s := &Sequencer{network: network, log: log, seed: seed, host: host, logger: logger, peers: peers}
-	s.voucherKeys = new(witnesses.VoucherKeys)
+	s.voucherKeys, s.historyLost = new(witnesses.VoucherKeys), new(witness.Stop)
 	s.keeper = order.NewKeeper(network.Genesis, host.Check, order.Listener{FrameDecided: s.frameDecided, EntryDecided: s.entryDecided})
 	return s
 }
@@ -87,7 +89,7 @@ func (s *Sequencer) Attach(replica *raftlog.Replica) {
 	s.key = settle.NewKey(s.settlement)
 	s.chains = chains.NewMonitor(replica, s.book, network, host, s.otherSequencers, s.seed)
 	s.windows = chains.NewWindowChooser(replica, s.book, network, s.chains, s.settlement)
-	s.witnesses = witnesses.NewGuard(replica, s.book, s.eras, s.settlement, network, s.log.Era, s.voucherKeys,
+	s.witnesses = witnesses.NewGuard(replica, s.book, s.eras, s.settlement, network, s.log.Era, s.voucherKeys, s.historyLost,
 		s.chains.Topology, host, s.otherSequencers, s.warn)
 	s.offer = offer.NewMeter(replica, replica.Self, network)
 	s.load = new(load.Meter)

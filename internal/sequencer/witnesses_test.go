@@ -132,6 +132,48 @@ func TestAChainThatReturnsWithALostPromiseStopsTheSequencers(t *testing.T) {
 	}
 }
 
+// goOnWithoutAPromise returns sequencers that have lost a promise with their anchors, and have given its number again while
+// its chain is silent.
+func goOnWithoutAPromise(t *testing.T) *cluster {
+	c, restore := loseSecondPromise(t)
+	restore(anchorsGoBack)
+	c.silence("ferrow")
+	c.run(2 * time.Second)
+	for nonce := range uint64(3) {
+		c.frames = nonce
+		c.proposeOn(1, nonce)
+		c.run(50 * time.Millisecond)
+	}
+	return c
+}
+
+// Guarantees: G4, G35.
+func TestARestartDoesNotLiftTheStopOverALostPromise(t *testing.T) {
+	c := goOnWithoutAPromise(t)
+	c.silence()
+	c.run(200 * time.Millisecond)
+	c.silence("ferrow")
+	c.backUp()(anchorsStay)
+	if c.run(2 * time.Second); c.serves() || !strings.Contains(c.problems(), "admin override (ferrow)") {
+		t.Errorf("a replica serves: %t, and they say %q", c.serves(), c.problems())
+	}
+}
+
+// The log now ends in a later term than the chain's voucher, and so seems to reach it.
+//
+// Guarantees: G4, G35.
+func TestAChainThatReturnsDuringAnElectionIsComparedBeforeAnyoneServes(t *testing.T) {
+	c := goOnWithoutAPromise(t)
+	c.backUp()(anchorsStay)
+	c.loses = func(e envelope) bool { // The chain is slow from the election's end on.
+		question, isQuestion := e.message.(*protocol.WantHighestSequence)
+		return isQuestion && e.to == "ferrow" && question.Ticket == 0
+	}
+	if c.run(2 * time.Second); c.serves() || !strings.Contains(c.problems(), "admin override (ferrow)") {
+		t.Errorf("a replica serves: %t, and they say %q", c.serves(), c.problems())
+	}
+}
+
 // Guarantees: G4, G35.
 func TestASequencerThatReturnsWithALostPromiseStopsTheOthers(t *testing.T) {
 	c, restore := loseSecondPromise(t)

@@ -276,7 +276,7 @@ func (e *electorate) exchangeReports() map[string]*protocol.DiskReport {
 	}
 	own.Ticket, own.Witnessed = e.witnesses.Ticket(), e.witnesses.furthest()
 	if e.log.CaughtUp() {
-		own.StoppedBy = e.witnesses.objector
+		own.StoppedBy = e.witnesses.stopped.Objector
 	}
 	own.Cleared = e.witnesses.cleared(max(own.Highest, own.Witnessed.Height))
 	for _, p := range e.peers {

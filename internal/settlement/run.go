@@ -89,7 +89,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	writer.afterStep = (&pageFeeder{record: store, pages: pages, attestor: member.attestor}).feed
 	member.needsSnapshot = pages.NeedsSnapshot
 	witnesses := newWitnesses(log, &n.Net.Topology, n.Net.Current, member.attestor.isGenuine, store.Blocks())
-	if err := witnesses.waiveAtStart(n.Waived); err != nil {
+	if err := errors.Join(witnesses.waiveAtStart(n.Waived), witnesses.keepStopIn(n.DataDir, n.Logger)); err != nil {
 		return errors.Join(err, store.Close(), files.Close())
 	}
 	electorate := newElectorate(n.Name, own, witnesses, log, store, member)

@@ -1,7 +1,9 @@
 package settlement
 
 import (
+	"cmp"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -58,8 +60,9 @@ type witnesses struct {
 	waivedAtStart []string
 	// unchecked holds, by node, the oldest report that the record has not been found to fit.
 	unchecked map[string]*protocol.Seen
-	// objector is proven to know a block that is not this record's, and contradiction says how. They are never cleared.
-	objector      string
+	// stopped names a node that is proven to know a block that is not this record's, and contradiction says how. They are
+	// never cleared.
+	stopped       *witness.Stop
 	contradiction error
 }
 
@@ -68,6 +71,7 @@ func newWitnesses(
 	isGenuine func(*protocol.Attestation) bool, blocks blockIndex,
 ) *witnesses {
 	w := &witnesses{topology: topology, rules: rules, isGenuine: isGenuine, blocks: blocks, unchecked: map[string]*protocol.Seen{}}
+	w.stopped = new(witness.Stop)
 	w.Hearing = witness.NewHearing(log, w.nodes)
 	return w
 }
@@ -189,7 +193,16 @@ func (w *witnesses) compare(height uint64) (beyond map[string]*protocol.Seen) {
 
 // contradict stops the member.
 func (w *witnesses) contradict(objector string, how error) {
-	w.objector, w.contradiction = objector, how
+	w.stopped.Set(objector)
+	w.contradiction = how
+}
+
+// keepStopIn makes a contradiction outlast the process.
+func (w *witnesses) keepStopIn(dataDir string, logger *slog.Logger) (err error) {
+	if w.stopped, err = witness.OpenStop(dataDir, logger); err == nil && w.stopped.IsSet {
+		w.contradiction = errOtherRecord(cmp.Or(w.stopped.Objector, "a witness"))
+	}
+	return err
 }
 
 // checkEnd is given some reports, and a block that the record had not passed when they had all come.

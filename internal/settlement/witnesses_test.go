@@ -350,4 +350,8 @@ func TestAChainThatReturnsWithALostBlockStopsAllMembers(t *testing.T) {
 		return !slices.ContainsFunc(members, func(name string) bool { return c.statusOf(name).Problem == "" })
 	})
 	c.staysDown()
+
+	c.stop(everyone...)
+	c.start(everyone...)
+	c.staysDown()
 }

@@ -1045,6 +1045,8 @@ The command removes the last three from a bug that is no longer open.
 | 2580 | [A link that suddenly gets longer refuses a few requests for the next block](2580-sudden-distance-refuses-next-block.md) | open |
 | 2581 | [One gap of 413 ms at full load has no known cause](2581-unexplained-gap-after-a-distant-gateway.md) | open |
 | 2700 | [Tests gave other processes ports that anyone could take](2700-a-test-gave-away-a-port.md) | fixed |
+| 2720 | [A restart lifts the stop over lost history](2720-a-restart-lifts-the-stop-over-lost-history.md) | fixed |
+| 2721 | [A zone with half of the chains keeps a restart down](2721-a-zone-with-half-of-the-chains-keeps-a-restart-down.md) | limit |
 | 2740 | [A gateway dies if a waiting request gets its promise after the gateway has given it up](2740-gateway-dies-of-a-late-promise.md) | open |
 | 2741 | [A chain whose fsync hangs gets promises for 17 s more](2741-promises-on-a-chain-whose-fsync-hangs.md) | open |
 | 2760 | [A lost attempt hides a proxy's refusal in the SDK's error](2760-a-lost-attempt-hides-a-proxys-refusal.md) | fixed |

@@ -30,7 +30,7 @@ func (w *Guard) Problem(now time.Time) string {
 	trust := w.replica.Trust()
 	switch {
 	case trust.Watermark == lostHistory:
-		return otherHistoryWarning + naming(w.objector)
+		return otherHistoryWarning + naming(w.stopped.Objector)
 	case now.Sub(w.lackedAt) <= timing.HeartbeatInterval:
 		return LaterPromiseWarning
 	case !w.hearing.IsStuck(now):

@@ -1,6 +1,7 @@
 package witnesses
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -63,8 +64,10 @@ type Guard struct {
 	vouchers map[string]*protocol.Voucher
 	// checked has the nodes that are known to hold nothing of another history.
 	checked map[string]bool
-	// objector is a node that is proven to hold an entry of another history, or "".
-	objector string
+	// uncompared holds the basis of each chain node's last genuine voucher, until the replica has caught up.
+	uncompared map[string]protocol.Basis
+	// stopped is set once some node is proven to hold an entry of another history.
+	stopped *witness.Stop
 	// hadVotesAt is when only a doubt last kept this replica from winning, and lackedAt when LacksPromises was last true.
 	hadVotesAt, lackedAt time.Time
 
@@ -74,15 +77,18 @@ type Guard struct {
 // NewGuard returns the guard of a replica that has just started.
 func NewGuard(
 	replica Replica, book *book.View, eras *epochs.View, settlement *settle.View,
-	network *config.Network, era protocol.Era, keys *VoucherKeys, topology func() *config.Topology,
+	network *config.Network, era protocol.Era, keys *VoucherKeys, stopped *witness.Stop, topology func() *config.Topology,
 	sender protocol.Sender, peers func() []string, warn func(message string, args ...any),
 ) *Guard {
 	w := &Guard{
 		replica: replica, book: book, eras: eras, settlement: settlement, network: network, era: era,
-		keys: keys, topology: topology, sender: sender, peers: peers, warn: warn,
-		vouchers: map[string]*protocol.Voucher{}, checked: map[string]bool{},
+		keys: keys, stopped: stopped, topology: topology, sender: sender, peers: peers, warn: warn,
+		vouchers: map[string]*protocol.Voucher{}, checked: map[string]bool{}, uncompared: map[string]protocol.Basis{},
 	}
 	w.hearing = witness.NewHearing(replica, w.nodes)
+	if stopped.IsSet {
+		replica.RaiseWatermark(lostHistory)
+	}
 	return w
 }
 
@@ -105,7 +111,8 @@ func (w *Guard) Consult(now time.Time) raftlog.Advice {
 	// An empty log begins with the terms of its era.
 	advice := raftlog.Advice{Term: w.era.FirstTerm(), LogInDoubt: true, IsUpgraded: w.isUpgraded()}
 	isAsking, trust := w.hearing.Follow(now), w.replica.Trust()
-	if trust.Objector != "" {
+	w.compareVouchers()
+	if trust.Objector != "" || trust.Watermark == lostHistory {
 		w.stop(trust.Objector)
 	}
 	if trust.DelayedByDoubt {
@@ -290,15 +297,29 @@ func (w *Guard) weighVoucher(node string, v *protocol.Voucher) {
 	if w.hearing.Ticket() != 0 {
 		w.believe(node, v.Sequence, v.Basis)
 	}
-	if v.Basis.Term >= w.era.FirstTerm() && w.replica.Contradicts(v.Basis) && w.replica.CaughtUp() {
-		w.stop(node)
+	if v.Basis.Term >= w.era.FirstTerm() {
+		w.uncompared[node] = v.Basis
+		w.compareVouchers()
 	}
 	w.checked[node] = w.replica.CaughtUp() && v.Basis.Term <= w.replica.Position().Applied.Term
 }
 
-// stop keeps all replicas of this log from serving.
+// compareVouchers stops at a voucher of another history. An election cannot tell that, if its log ends in a later term.
+func (w *Guard) compareVouchers() {
+	if len(w.uncompared) == 0 || !w.replica.CaughtUp() {
+		return
+	}
+	for _, node := range slices.Sorted(maps.Keys(w.uncompared)) {
+		if w.replica.Contradicts(w.uncompared[node]) {
+			w.stop(node)
+		}
+	}
+	clear(w.uncompared)
+}
+
+// stop keeps all replicas of this log from serving, also after a restart.
 func (w *Guard) stop(objector string) {
-	w.objector = objector
+	w.stopped.Set(objector)
 	w.replica.RaiseWatermark(lostHistory)
 }
 
@@ -332,6 +353,7 @@ func (w *Guard) Known() protocol.Basis {
 // a warning if so. To serve would give that number away again. It is the last guard, for a witness that the election has
 // passed over, or whose own disk was put back after it. The replicas share the highest report, as raftlog's watermark.
 func (w *Guard) LacksPromises(now time.Time) bool {
+	w.compareVouchers()
 	known, next := promise.Sequence(w.replica.Trust().Watermark), w.book.NextSequence()
 	if known < next || w.book.OverridePending() {
 		return false
