@@ -285,6 +285,8 @@ has the latest figures.
   no loss or double payment, and nine other faults.
 - [runs/changed-tests-check.md](runs/changed-tests-check.md): An independent check of the redesign's tests restored 15,
   one of which found a bug that had returned.
+- [runs/check-of-intact-restarts.md](runs/check-of-intact-restarts.md): An independent check of restarts by an intact majority found
+  nothing lost, and that a restart lifted the stop over lost history.
 - [runs/one-history-check.md](runs/one-history-check.md): An independent check of recovery on real processes made 13
   finds, several of which gave two histories.
 - [runs/old-scripts-check.md](runs/old-scripts-check.md): An independent check with 101 scripts of old bugs found no new
