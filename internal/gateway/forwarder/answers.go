@@ -119,6 +119,8 @@ func (f *Forwarder[T]) finishFrame(now time.Time, frame sentFrame[T], m *protoco
 			// The request has its Result already.
 		case outcome.Deferred:
 			deferred.requests = append(deferred.requests, frame.requests[i-expiredCount])
+		case frame.requests[i-expiredCount].hasResult:
+			// It only keeps its place, and may have no tag.
 		case outcome.WaitMs > 0:
 			f.noteWaiting(now, frame.requests[i-expiredCount], &outcome)
 		case isUndoable(&frame.requests[i-expiredCount], &outcome, m):

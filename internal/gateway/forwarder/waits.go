@@ -14,9 +14,6 @@ const waitGrace = time.Second
 
 // noteWaiting keeps a request that waits in the book until an answer names its ticket.
 func (f *Forwarder[T]) noteWaiting(now time.Time, r request[T], outcome *protocol.Outcome) {
-	if r.hasResult {
-		return
-	}
 	if !r.hasWaited { // The book's clock may stand still, so only its first word extends the time limit.
 		end := now.Add(time.Duration(outcome.WaitMs)*time.Millisecond + waitGrace)
 		r.arrived = slices.MaxFunc([]time.Time{r.arrived, end.Add(-UnknownAfter)}, time.Time.Compare)

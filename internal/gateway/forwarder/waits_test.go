@@ -6,6 +6,8 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // answerLast answers the frame that was sent last, and returns that frame.
@@ -58,6 +60,34 @@ func TestAWaitWithoutAnEndHasAnUnknownOutcome(t *testing.T) {
 		h.flush()
 		if got := h.results[0].Refusal; got != step.want {
 			t.Fatalf("got %v, want %v", got, step.want)
+		}
+	}
+}
+
+// A gateway's tags are pointers, so it must not be asked about a request that the Forwarder no longer has (bug 2740).
+//
+// Guarantees: G19.
+func TestThePromiseOfAWaitThatWasGivenUpIsIgnored(t *testing.T) {
+	receipt := protocol.Outcome{Statement: wire.AppendStatement(nil, &promise.Promise{Legs: []promise.Leg{{ChainID: 1}}})}
+	for _, isDeferred := range []bool{false, true} {
+		h := newHarness()
+		h.receive("a", &protocol.Heartbeat{Epoch: 1, Leading: true})
+		h.submit(1, 0)
+		frame := h.answerLast(protocol.Outcome{WaitMs: 1000, Number: 7})
+		h.wait(UnknownAfter + sweepInterval)
+		h.AwaitedChains = func(uint64) protocol.ChainFilter {
+			t.Errorf("deferred %v: the Forwarder asked about a tag that it does not have", isDeferred)
+			return 0
+		}
+		answer := endOfWait(frame, 7, receipt)
+		answer.MayBeUndelivered = true
+		if isDeferred {
+			h.receive("a", endOfWait(frame, 7, protocol.Outcome{Deferred: true}))
+			answer.Late, answer.Outcomes = true, answer.Outcomes[1:]
+		}
+		h.receive("a", answer)
+		if got := h.results[0].Refusal; got != refusal.OutcomeUnknown || h.Backlog() != 0 {
+			t.Errorf("deferred %v: got %v, with a backlog of %d", isDeferred, got, h.Backlog())
 		}
 	}
 }
