@@ -1,6 +1,6 @@
 # 2741. A chain whose fsync hangs gets promises for 17 s more
 
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent check of the receipt's new path
 - **Kind:** broken promise
 - **Known issue:** A chain whose disk takes writes and ends no fsync gets promises for about 17 s, and not for 300 ms. They break, and are
@@ -10,4 +10,6 @@
   second 21, and 1,772 missed. A real disk that stalls behaves as Ferrow's did, since the page cache takes the writes.
 - **Cause:** A pong used to wait for the fsync of the legs before it. It now carries `Saved.WaitMs`, which only the watermark reads.
   `chooseWindow` closes such a chain only once its finality is half a grace period late.
-- **No test:** The workload above shows it.
+- **Fix:** A node whose fsync has taken a second says that it is stalled, as one without an engine does. So a standby still covers it, and a
+  leader of release 5 obeys too. The limit is not `lag_limit`, because a disk that is merely slow breaks nothing, and should cost no refusal (G58).
+- **Test:** `TestAChainWhoseFsyncHangsAsksForNoPromises`.

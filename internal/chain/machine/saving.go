@@ -11,8 +11,13 @@ import (
 // before it is called delivered (G22). The chain makes one at once for the legs that somebody awaits, and now and then for
 // the others, because the chains' fsyncs slow those of the sequencers' log on a shared disk.
 
-// saveInterval is the least time between two fsyncs for legs that nobody awaits.
-const saveInterval = 100 * time.Millisecond
+const (
+	// saveInterval is the least time between two fsyncs for legs that nobody awaits.
+	saveInterval = 100 * time.Millisecond
+	// maxSaveWait is the longest fsync with which a chain gets promises. A disk that has stalled still takes writes, into
+	// the page cache, but no block can be posted.
+	maxSaveWait = time.Second
+)
 
 // saving is what the chain knows of its fsyncs of legs.
 type saving struct {
@@ -54,9 +59,13 @@ func (c *Chain) saveLegs(now time.Time) {
 
 // describeSaved returns Pong.Saved.
 func (c *Chain) describeSaved(now time.Time) *protocol.Saved {
-	saved := &protocol.Saved{End: c.state.saved}
-	if since := c.saving.pendingSince; !since.IsZero() {
-		saved.WaitMs = uint64(max(0, now.Sub(since).Milliseconds()))
+	return &protocol.Saved{End: c.state.saved, WaitMs: uint64(c.saving.waited(now).Milliseconds())}
+}
+
+// waited returns for how long legs have waited for an fsync with no progress.
+func (v *saving) waited(now time.Time) time.Duration {
+	if v.pendingSince.IsZero() {
+		return 0
 	}
-	return saved
+	return max(0, now.Sub(v.pendingSince))
 }

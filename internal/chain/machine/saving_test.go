@@ -60,3 +60,26 @@ func TestLegsThatNobodyAwaitsShareAnFsync(t *testing.T) {
 	Want(t, "the LegsAck", acknowledged, protocol.Cursor{Block: 1, Next: 3})
 	Want(t, "the tag of the last voucher", string(r.Testify().Voucher.Tag), "\x02")
 }
+
+// Bug 2741.
+//
+// Guarantees: G26.
+func TestAChainWhoseFsyncHangsAsksForNoPromises(t *testing.T) {
+	r := newReadyRig(t)
+	saysStalled := func() (isStalled bool) {
+		r.Ping("a", protocol.Cursor{})
+		for _, sent := range r.TakeOutbox() {
+			if pong, isPong := sent.Message.(*protocol.Pong); isPong {
+				isStalled = pong.Stalled
+			}
+		}
+		return isStalled
+	}
+	r.sendLeg(0, true)
+	r.Run(maxSaveWait - saveInterval)
+	Want(t, "stalled by a slow fsync", saysStalled(), false)
+	r.Run(2 * saveInterval)
+	Want(t, "stalled by one that hangs", saysStalled(), true)
+	r.Synced()
+	Want(t, "stalled after its end", saysStalled(), false)
+}

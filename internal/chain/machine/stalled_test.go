@@ -21,6 +21,8 @@ func (e *failingEngine) Err() error { return e.err }
 
 func TestRequestsAreHeldWhileGethRestartsAndRefusedIfItHangsOrStaysDown(t *testing.T) {
 	r := newReadyRig(t)
+	r.Synced() // Only the engine is to fail.
+	r.Flush(r.Now)
 	engine := &failingEngine{Engine: r.engine}
 	r.engine = engine
 	for i, step := range []struct {

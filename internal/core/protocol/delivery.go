@@ -65,7 +65,7 @@ type Pong struct {
 	// about it or about earlier blocks.
 	Forgotten promise.BlockNumber `pb:"6"`
 	Intent    Intent              `pb:"40"`
-	// Stalled says that the node takes legs, but that its engine cannot seal them now.
+	// Stalled says that the node takes legs, but that its engine or a disk keeps it from making them final now.
 	Stalled bool `pb:"55"`
 	// CutOff says that settlement goes on without this node. So its twin's blocks become final, whatever this one holds.
 	CutOff bool `pb:"70"`
