@@ -10,6 +10,7 @@
   second 21, and 1,772 missed. A real disk that stalls behaves as Ferrow's did, since the page cache takes the writes.
 - **Cause:** A pong used to wait for the fsync of the legs before it. It now carries `Saved.WaitMs`, which only the watermark reads.
   `chooseWindow` closes such a chain only once its finality is half a grace period late.
-- **Fix:** A node whose fsync has taken a second says that it is stalled, as one without an engine does. So a standby still covers it, and a
+- **Fix:** A node whose fsync has taken 4 s says that it is stalled, as one without an engine does. So a standby still covers it, and a
   leader of release 5 obeys too. The limit is not `lag_limit`, because a disk that is merely slow breaks nothing, and should cost no refusal (G58).
+  Our first limit was 1 s, with which 185 legs missed. But on a busy disk a log paces its own writes for up to 2.5 s.
 - **Test:** `TestAChainWhoseFsyncHangsAsksForNoPromises`.

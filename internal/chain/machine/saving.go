@@ -15,8 +15,8 @@ const (
 	// saveInterval is the least time between two fsyncs for legs that nobody awaits.
 	saveInterval = 100 * time.Millisecond
 	// maxSaveWait is the longest fsync with which a chain gets promises. A disk that has stalled still takes writes, into
-	// the page cache, but no block can be posted.
-	maxSaveWait = time.Second
+	// the page cache, but no block can be posted. On a busy disk, a log may pace its writes for 2.5 s.
+	maxSaveWait = 4 * time.Second
 )
 
 // saving is what the chain knows of its fsyncs of legs.
