@@ -14,6 +14,9 @@ const maxJoinedBytes = 512 << 10
 func (p *process) prepare(_ string, messages []any) []any {
 	messages = joinLegs(messages)
 	for i, message := range messages {
+		if legs, isLegs := message.(*protocol.Legs); isLegs && !legs.IsUnawaited {
+			p.disk.NoteAwaited()
+		}
 		messages[i] = p.verifyIfNew(message)
 	}
 	return messages

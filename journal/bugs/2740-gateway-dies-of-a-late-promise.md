@@ -2,9 +2,6 @@
 
 - **State:** fixed
 - **Found by:** an independent check of the receipt's new path
-- **Kind:** slow or stopped
-- **Known issue:** A gateway crashes if a request that waits in the book is admitted after it got `outcome_unknown`, as after a
-  stall of the sequencers' disks for over 5 s (G19).
 - **How it showed:** On real processes: `keelhaul fault stall sequencers --for 6s`, and 0.3 s into the stall one `keelhaul_promise` whose
   `min` is four blocks beyond the open one. It got `outcome_unknown`, and when its block opened, the gateway ended with a nil dereference.
   It needs no `waitFor`. Later it also killed a gateway under the ordinary load of 40,000 requests a second, as the sequencers came back from an outage of 20 s.

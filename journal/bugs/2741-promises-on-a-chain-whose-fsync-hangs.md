@@ -2,9 +2,6 @@
 
 - **State:** fixed
 - **Found by:** an independent check of the receipt's new path
-- **Kind:** broken promise
-- **Known issue:** A chain whose disk takes writes and ends no fsync gets promises for about 17 s, and not for 300 ms. They break, and are
-  paid, if that lasts until their deadlines (G26).
 - **How it showed:** At 300 requests a second, with the faults `{"at": 4.1, "do": "fsync", "target": "ferrow", "ms": 45000, "for": 45}` and
   `{"at": 4.1, "do": "stall", "target": "quay", "for": 45}`. Quay was refused at once, and 171 of its legs missed. Ferrow was served until
   second 21, and 1,772 missed. A real disk that stalls behaves as Ferrow's did, since the page cache takes the writes.

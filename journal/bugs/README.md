@@ -1047,8 +1047,9 @@ The command removes the last three from a bug that is no longer open.
 | 2700 | [Tests gave other processes ports that anyone could take](2700-a-test-gave-away-a-port.md) | fixed |
 | 2720 | [A restart lifts the stop over lost history](2720-a-restart-lifts-the-stop-over-lost-history.md) | fixed |
 | 2721 | [A zone with half of the chains keeps a restart down](2721-a-zone-with-half-of-the-chains-keeps-a-restart-down.md) | limit |
-| 2740 | [A gateway dies if a waiting request gets its promise after the gateway has given it up](2740-gateway-dies-of-a-late-promise.md) | open |
-| 2741 | [A chain whose fsync hangs gets promises for 17 s more](2741-promises-on-a-chain-whose-fsync-hangs.md) | open |
+| 2740 | [A gateway dies if a waiting request gets its promise after the gateway has given it up](2740-gateway-dies-of-a-late-promise.md) | fixed |
+| 2741 | [A chain whose fsync hangs gets promises for 17 s more](2741-promises-on-a-chain-whose-fsync-hangs.md) | fixed |
+| 2742 | [On a slow disk, a chain paces the writes that a receipt waits for](2742-awaited-legs-are-paced.md) | fixed |
 | 2760 | [A lost attempt hides a proxy's refusal in the SDK's error](2760-a-lost-attempt-hides-a-proxys-refusal.md) | fixed |
 | 2800 | [A stranger's slow contracts delay the first promise of every new sender](2800-slow-contracts-delay-a-new-senders-promise.md) | partly fixed |
 | 2801 | [An access list at `pending` sees zero for the hashes of sealed blocks](2801-an-access-list-at-pending-sees-no-block-hashes.md) | fixed |

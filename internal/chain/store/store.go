@@ -373,6 +373,9 @@ func (d *Store) Sync(done func()) {
 	}
 }
 
+// NoteAwaited says that a client waits for the fsync of legs that have just arrived. Any goroutine may call it.
+func (d *Store) NoteAwaited() { d.log.NoteAwaited() }
+
 // Close closes the files.
 func (d *Store) Close() error { return errors.Join(d.Blocks.Close(), d.History.Pruned.Close()) }
 

@@ -95,6 +95,8 @@ type Log struct {
 	appended atomic.Int64 // appended counts the bytes appended since Open.
 	// syncBegun is set if a Sync has begun since the last Append. The last page is then on the device, or on its way.
 	syncBegun atomic.Bool
+	// awaitedAt is when NoteAwaited was last called, or nil.
+	awaitedAt atomic.Pointer[time.Time]
 	warned    sync.Once // warned limits the log to one warning about damage.
 
 	mu       sync.RWMutex // mu guards segments, and the records of each segment.

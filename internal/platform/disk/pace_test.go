@@ -130,6 +130,18 @@ func TestBackgroundWritersYieldToASlowDeviceButNotForLong(t *testing.T) {
 	}
 }
 
+// A receipt that waits for its delivery waits for such a log (bug 2742).
+func TestALogThatAClientAwaitsDoesNotBackOff(t *testing.T) {
+	fsys := newWatchedFS(func() error { time.Sleep(2 * slowPiece); return nil })
+	l, err := Open(t.TempDir(), Options{FS: fsys, MaxSyncDelay: time.Hour})
+	must(t, err)
+	l.NoteAwaited()
+	must(t, errors.Join(l.Append(make([]byte, 20*pieceBytes)), l.Sync(), l.Close()))
+	if fsys.slept > 0 {
+		t.Errorf("it slept for %s", fsys.slept)
+	}
+}
+
 func TestALogWithALargeBacklogDoesNotBackOff(t *testing.T) {
 	const pieces = maxBacklog/pieceBytes + 1
 	fsys := newWatchedFS(func() error { time.Sleep(slowPiece + time.Millisecond); return nil })

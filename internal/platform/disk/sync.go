@@ -49,6 +49,10 @@ func (l *Log) spreadWriteBack() {
 	}
 }
 
+// NoteAwaited says that a client waits for records that are being appended. For a while the log then does not pause between
+// its pieces, even in a Sync that has begun. It still has only one piece in front of another log's fsync.
+func (l *Log) NoteAwaited() { l.awaitedAt.Store(new(time.Now())) }
+
 // Sync makes every record that was appended so far durable. After an error, no further record may be assumed durable.
 func (l *Log) Sync() error {
 	l.flushing.Lock()
@@ -118,6 +122,9 @@ func (l *Log) pacedWriteBack(spread time.Duration, limit int) (waiting int) {
 		for ; l.writeBackErr == nil && limit > 0 && u.written+pieceBytes <= u.upTo; u.written += pieceBytes {
 			if l.hurries = l.hurries || isBacklogLarge(); l.hurries {
 				interval, maxDelay = spread/pieces, 0
+			}
+			if at := l.awaitedAt.Load(); at != nil && time.Since(*at) < l.options.MaxSyncDelay {
+				interval, maxDelay = 0, 0
 			}
 			_, l.writeBackErr = l.pacer.writeBack(u.file, u.written, interval, maxDelay)
 			waiting, limit = waiting-1, limit-1
