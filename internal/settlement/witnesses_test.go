@@ -139,6 +139,19 @@ func TestWhichWitnessesAnElectionNeedsAndBelieves(t *testing.T) {
 }
 
 // Guarantees: G35.
+func TestEmptyMembersPassOverNoSilentHalfOfTheVoices(t *testing.T) {
+	for answering, want := range map[string]string{"s1 c1 o1": waits, "s1 c1 o1 o2": elects, "s1 c1 c2 o1": elects} {
+		w, _ := newTestWitnesses("s1 c1 c2 o1 o2", false)
+		for node := range strings.FieldsSeq(answering) {
+			w.hear(node, protocol.Seen{Ticket: 1})
+		}
+		if got := w.outcome(0); got != want {
+			t.Errorf("with answers of %s, settlement %s, want: %s", answering, got, want)
+		}
+	}
+}
+
+// Guarantees: G35.
 func TestAWitnessThatReturnsAndKnowsBetterStopsAMember(t *testing.T) {
 	attested := func(height uint64, hash byte) protocol.Seen {
 		return protocol.Seen{Attestation: &protocol.Attestation{Height: height, Hash: common.Hash{hash}}}

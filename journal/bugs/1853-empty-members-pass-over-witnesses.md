@@ -7,6 +7,7 @@
 - **Cause:** A new network could begin without all its nodes. The fix of bug 522 left this case.
 - **Fix:** That shortcut is deleted. To allow it near the genesis time would have taken a clock for proof.
 - **Since then:** A new network starts with most chains and oracles, by the decision in [intact-majority.md](../intact-majority.md).
-  No timer is involved. A silent minority that knows an earlier record stops the members when it returns.
+  No timer is involved. At first half of four voices were enough, so the case above came back. An independent check made that a true majority.
+  A silent minority that knows an earlier record stops the members when it returns.
 - **Cost:** A new network begins once every sequencer and most chains and oracles have started or are waived.
-- **Test:** `TestWhichWitnessesAnElectionNeedsAndBelieves`.
+- **Test:** `TestEmptyMembersPassOverNoSilentHalfOfTheVoices` and `TestWhichWitnessesAnElectionNeedsAndBelieves`.

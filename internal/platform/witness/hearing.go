@@ -203,13 +203,14 @@ func (h *Hearing) Judge(end Point, isNew bool) (v Verdict) {
 		return v
 	}
 	lacking, isIntact := voting.VoicesLacking(v.Witnesses), h.replica.Trust().HasIntactMajority
+	mayFound := isNew && voting.VoicesLackingToFound(v.Witnesses) == 0
 	for i, n := range nodes {
 		w := &v.Witnesses[i]
 		switch hasVoice := n.Kind != voting.OwnNode; {
 		case w.HasAnswered && !w.KnowsMore:
 		case h.isEarly && !w.HasAnswered:
 			v.Awaited = append(v.Awaited, n.Name)
-		case isNew && hasVoice && lacking == 0:
+		case mayFound && hasVoice:
 			w.HasAnswered, w.KnowsMore = true, false
 		case !isIntact || (hasVoice && lacking > 0):
 			v.Awaited = append(v.Awaited, n.Name)

@@ -48,7 +48,15 @@ func mostAgree(witnesses []Witness) bool {
 }
 
 // VoicesLacking returns how many more voices must agree.
-func VoicesLacking(witnesses []Witness) int {
+func VoicesLacking(witnesses []Witness) int { return voicesLacking(witnesses, VoicesNeeded) }
+
+// VoicesLackingToFound is VoicesLacking for voters that are all empty. No anchor speaks for them, so they do without half of
+// the voices only if that is a single one.
+func VoicesLackingToFound(witnesses []Witness) int {
+	return voicesLacking(witnesses, func(chains, oracles int) int { return VoicesNeeded(chains+oracles, 0) })
+}
+
+func voicesLacking(witnesses []Witness, needed func(chains, oracles int) int) int {
 	var voices [ChainNode + 1]int
 	agreeing := 0
 	for i, w := range witnesses {
@@ -61,7 +69,7 @@ func VoicesLacking(witnesses []Witness) int {
 			agreeing++
 		}
 	}
-	return max(0, VoicesNeeded(voices[ChainNode], voices[Oracle])-agreeing)
+	return max(0, needed(voices[ChainNode], voices[Oracle])-agreeing)
 }
 
 func allAgree(witnesses []Witness) bool {
