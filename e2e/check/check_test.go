@@ -163,6 +163,22 @@ func expectViolations(t *testing.T, honest *Recording, edits []doctoring) {
 	judges.Wait()
 }
 
+func TestAShortDeathExcusesNothing(t *testing.T) {
+	death := time.Unix(100, 0)
+	last := &requestHistory{sent: death.Add(-time.Millisecond), received: death, receipt: new(Receipt)}
+	for outage, isExcused := range map[time.Duration]bool{2 * time.Second: false, 24 * time.Second: false, 26 * time.Second: true} {
+		j := &judge{
+			Recording: &Recording{Network: Network{GraceBlocks: 30, SettlementBlockMs: 1000}},
+			Faults:    Faults{SequencersOnly: true, Deaths: []time.Time{death}},
+			findings:  newFindings(),
+			promised:  []*requestHistory{last, {sent: death.Add(outage), received: death.Add(outage)}},
+		}
+		if j.checkSequencerFaults(last, []number{0}); (len(j.violations) == 0) != isExcused {
+			t.Errorf("after an outage of %v, the violations are %q", outage, j.violations)
+		}
+	}
+}
+
 func TestADeathExcusesOnlyWhatWasInFlight(t *testing.T) {
 	sent := time.Unix(100, 0)
 	received := sent.Add(2 * time.Second)
@@ -177,8 +193,9 @@ func TestADeathExcusesOnlyWhatWasInFlight(t *testing.T) {
 		"well after the receipt": {received.Add(deliveryTime), time.Time{}, false},
 	} {
 		j := &judge{
-			Faults:   Faults{SequencersOnly: true, Deaths: []time.Time{c.death}},
-			findings: newFindings(),
+			Recording: new(Recording),
+			Faults:    Faults{SequencersOnly: true, Deaths: []time.Time{c.death}},
+			findings:  newFindings(),
 		}
 		j.checkSequencerFaults(&requestHistory{sent: sent, received: received, delivered: c.delivered, receipt: new(Receipt)}, []number{0})
 		excused := len(j.violations) == 0

@@ -85,7 +85,7 @@ type Faults struct {
 	Outages int `help:"How many times more nodes were down than the network tolerates. So many gaps may exceed 3 s."`
 	// SequencersOnly adds the rule survivesSequencerFaults. It is off by default because a fault of a chain may rightly
 	// break promises. Turn it on when only sequencers have faults, as in journal/runs/check-of-stalls.md.
-	SequencersOnly bool        `help:"Only sequencers had faults, so no promise may break unless it was in flight at one of the deaths."`
+	SequencersOnly bool        `help:"Only sequencers had faults, so no promise may break unless it was in flight or undelivered at a death that lasted 25 s."`
 	Deaths         []time.Time `placeholder:"TIME" help:"When all sequencers died, or the leader died during a stall, such as 2030-01-02T15:04:05.25Z."`
 }
 

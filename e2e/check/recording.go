@@ -44,12 +44,13 @@ type Recording struct {
 
 // Network is the answer of keelhaul_network. In a recording, Signers and Chains have all that were listed at any time.
 type Network struct {
-	Domain                      apitypes.TypedDataDomain
-	Signers                     []common.Address
-	PenaltyMultiple, MaxPenalty *hexutil.Big
-	Chains, RemovedChains       []Chain
-	RetiredSigners              []RetiredSigner
-	GenesisTimeMs               number
+	Domain                         apitypes.TypedDataDomain
+	Signers                        []common.Address
+	PenaltyMultiple, MaxPenalty    *hexutil.Big
+	Chains, RemovedChains          []Chain
+	RetiredSigners                 []RetiredSigner
+	GenesisTimeMs                  number
+	GraceBlocks, SettlementBlockMs number
 }
 
 // A RetiredSigner is a key that binds only for deadlines up to LastDeadline.
