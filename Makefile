@@ -51,7 +51,7 @@ soak: build
 # make test runs three stages of lanes, and then prints the tests' times and all failures. The first two take every core,
 # and together could take all memory. The third keeps real time, and leaves cores to spare. The lanes of a stage run side by
 # side, unless the machine has fewer than eight cores. `make test LANES=units` runs only one. See journal/ci.md.
-STAGE_1 = build cores shared-work lint
+STAGE_1 = build cores cores-race lint
 STAGE_2 = whole
 STAGE_3 = networks overload units gateway engine
 LANES = $(STAGE_1) $(STAGE_2) $(STAGE_3)
@@ -92,7 +92,7 @@ lane-whole:
 lane-cores:
 	$(GO_TEST) ./$(SIMULATION) ./$(MODEL)/...
 
-lane-shared-work:
+lane-cores-race:
 	$(GO_TEST) -race ./$(SIMULATION) -run '^Test(Seeds|Stalls)$$' -seeds 4
 
 lane-lint: lint vulncheck ;
