@@ -336,6 +336,8 @@ has the latest figures.
 - [runs/seeds-of-release-5.md](runs/seeds-of-release-5.md): Fresh seeds of whole nodes by commit, and what failed.
 - [runs/review-of-judges-in-release-6.md](runs/review-of-judges-in-release-6.md): Which changed tests and judges had become looser,
   and which bugs were closed too soon.
+- [runs/check-of-the-tests-of-the-new-path.md](runs/check-of-the-tests-of-the-new-path.md): Which tests the receipt at the commit
+  and the intact majority made looser, and one rollback that is no longer noticed.
 
 ## Old words, for readers of old commits
 

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/sequencer/witnesses"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func (c *cluster) serves() bool {
@@ -95,6 +97,47 @@ func TestRolledBackSequencersPassOverNoSilentChain(t *testing.T) {
 			t.Errorf("the anchors %s, and the second promise's number would be given again", anchors)
 		}
 	}
+}
+
+// servesAfterTheLossOfTwoMachines has the leader and one follower commit a promise, and then replaces both by empty machines.
+func servesAfterTheLossOfTwoMachines(t *testing.T, afterTheReceipt time.Duration) bool {
+	c := newCluster(t)
+	c.propose()
+	c.run(200 * time.Millisecond)
+	c.runUntilPing()
+	survivor := c.follower()
+	c.silence(survivor.name)
+	c.propose()
+	if c.run(8*clusterStep + afterTheReceipt); len(c.promisedBlocks()) != 2 {
+		t.Fatal("the second receipt has not left")
+	}
+	for _, r := range c.replicas {
+		if r != survivor {
+			r.hardState, r.log, r.anchor = storage.HardState{}, nil, storage.Anchor{IsLost: true}
+			c.start(r)
+		}
+	}
+	c.inFlight = nil
+	c.silence()
+	c.run(10 * time.Second)
+	return c.serves()
+}
+
+// Guarantees: G4, G35.
+func TestSequencersThatHaveLostADeliveredPromiseWithTheirAnchorsStayDown(t *testing.T) {
+	if servesAfterTheLossOfTwoMachines(t, 50*time.Millisecond) {
+		t.Error("the second promise's number would be given again")
+	}
+}
+
+func TestSequencersThatHaveLostAnUndeliveredPromiseWithTheirAnchorsStayDown(t *testing.T) {
+	serves := servesAfterTheLossOfTwoMachines(t, 0)
+	knownbug.Expect(t, 2780, func() error {
+		if serves {
+			return errors.New("the second promise's number would be given again")
+		}
+		return nil
+	})
 }
 
 // Guarantees: G4, G35.

@@ -3,8 +3,8 @@
 - **State:** partly fixed
 - **Found by:** an independent tester
 - **Kind:** slow or stopped
-- **Known issue:** A failover that needs a sequencer whose fsyncs take over 70 ms leaves a gap of four to eight fsyncs
-  (G18).
+- **Known issue:** A failover that needs a sequencer whose fsyncs take over 70 ms leaves a gap of four to eight fsyncs,
+  or up to twelve with a false frame (G18).
 - **How it showed:** With fsyncs of 150 ms there was no leader for 32 s after the leader's death. With 20 ms the gap was
   0.75 s.
 - **Cause:** A candidate campaigned again before a vote could reach its disk, and each new term cost three more fsyncs.

@@ -1051,6 +1051,7 @@ The command removes the last three from a bug that is no longer open.
 | 2741 | [A chain whose fsync hangs gets promises for 17 s more](2741-promises-on-a-chain-whose-fsync-hangs.md) | fixed |
 | 2742 | [On a slow disk, a chain paces the writes that a receipt waits for](2742-awaited-legs-are-paced.md) | fixed |
 | 2760 | [A lost attempt hides a proxy's refusal in the SDK's error](2760-a-lost-attempt-hides-a-proxys-refusal.md) | fixed |
+| 2780 | [The loss of most sequencers' machines can go unnoticed, since their last receipts have no witness](2780-a-lost-majority-forgets-its-last-receipts-unnoticed.md) | open |
 | 2800 | [A stranger's slow contracts delay the first promise of every new sender](2800-slow-contracts-delay-a-new-senders-promise.md) | partly fixed |
 | 2801 | [An access list at `pending` sees zero for the hashes of sealed blocks](2801-an-access-list-at-pending-sees-no-block-hashes.md) | fixed |
 | 2802 | [Open blocks can keep what they read from a block that was then made anew](2802-open-blocks-outlive-a-block-that-is-made-anew.md) | fixed |
