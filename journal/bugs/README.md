@@ -1056,5 +1056,6 @@ The command removes the last three from a bug that is no longer open.
 | 2801 | [An access list at `pending` sees zero for the hashes of sealed blocks](2801-an-access-list-at-pending-sees-no-block-hashes.md) | fixed |
 | 2802 | [Open blocks can keep what they read from a block that was then made anew](2802-open-blocks-outlive-a-block-that-is-made-anew.md) | fixed |
 | 2803 | [Calls of a deleted account run at 2.5 million gas a second](2803-a-missing-account-makes-a-contract-very-slow.md) | fixed |
+| 2804 | [A restart puts off a payout that early results have seen](2804-a-restart-puts-off-a-payout-that-results-have-seen.md) | fixed |
 
 <!-- end of generated -->

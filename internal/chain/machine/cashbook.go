@@ -4,8 +4,9 @@ import "time"
 
 // A chain seals no payout before its disk has the pages of the cashbook that made it. They come long before the payout is due,
 // unless something fails. A lone node then puts the payout off. One with a twin first waits, so that both seal the same block.
+// So does one with an EVM, since it may have given results that rest on the payout, and then have restarted or lost its disk.
 
-// mostPageWait is how long a node with a twin waits for pages, and at most a quarter of the grace period. To differ from the
+// mostPageWait is how long such a node waits for pages, and at most a quarter of the grace period. To differ from the
 // twin costs a rebuild, and to wait on would break promises.
 const mostPageWait = 5 * time.Second
 
@@ -29,7 +30,7 @@ func (c *Chain) noteBooked() (mustWait bool) {
 		b.awaitedSince = c.tickedAt
 	}
 	grace := time.Duration(int64(s.genesis.GraceBlocks)*s.genesis.SettlementBlockMs) * time.Millisecond
-	return c.HasTwin() && c.tickedAt.Sub(b.awaitedSince).Abs() < min(mostPageWait, grace/4)
+	return (c.HasTwin() || s.Rules().IsEVM()) && c.tickedAt.Sub(b.awaitedSince).Abs() < min(mostPageWait, grace/4)
 }
 
 // readCashbook tells the state how many payouts are booked by now, and reports whether those are all of the next block.

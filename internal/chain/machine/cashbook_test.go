@@ -48,3 +48,22 @@ func TestATwinWaitsForAPageButBreaksNoPromiseForIt(t *testing.T) {
 		Want(t, "what it credits", r.gainOf(dave), credited)
 	}
 }
+
+// An earlier process of the node may have given results of the next block, which saw the payout.
+func TestALoneNodeWithAnEVMWaitsForAPage(t *testing.T) {
+	for comes, credited := range map[bool]uint64{true: 1, false: 0} {
+		r, booked := newPayingRig(t), new(uint64(0))
+		r.Genesis.Chains[0].UseEVM()
+		r.UseCashbook(func() uint64 { return *booked })
+		r.OrderPayout(1, dave, uint256.NewInt(1e9))
+		r.deliver("a", &protocol.Ping{Closed: 1})
+		r.Run(Slot + mostPageWait/2)
+		Want(t, "the last block while the page is awaited", r.sealed(), 0)
+		*booked = credited
+		if r.Run(Tick); !comes {
+			r.Run(mostPageWait)
+		}
+		Want(t, "the last block", r.sealed(), 1)
+		Want(t, "its payouts", r.state.lastPayments().PayoutCount, credited)
+	}
+}
