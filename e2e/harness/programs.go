@@ -21,7 +21,9 @@ func Command(t *testing.T, argv ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = Timeout
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// Linux shares busy cores between sessions. In the test's session, all nodes that are started by hand would together
+	// get as much as one node of devnet, and share that with every test and compiler of the run.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	t.Cleanup(func() {
 		cancel()
 		_ = cmd.Wait() // The test may have waited already.
