@@ -23,7 +23,8 @@ func (w *world) rollBackSequencersBesideOneChain() {
 	w.takeSnapshot()
 	began := w.now()
 	givesUp := func() bool { return w.now()-began > restartLimit }
-	if _, err := w.users.obtain(w.users.all[0], nodes{witness}, givesUp); err != nil {
+	waited, err := w.users.obtain(w.users.all[0], nodes{witness}, givesUp)
+	if err != nil || w.users.awaitDelivery(waited.request) != nil { // A receipt alone does not mean that the chain knows.
 		w.heal(unheard)
 		return
 	}
@@ -47,4 +48,14 @@ func (w *world) rollBackSequencersBesideOneChain() {
 	}
 	comeBack, _ := withAnchors("newer disk", newer)
 	w.heal(w.inject(comeBack, sequencers))
+}
+
+// awaitDelivery returns as soon as a user can know that the chains have the legs of a request that has its receipt.
+func (u *users) awaitDelivery(r *request) error {
+	if _, isKnown := u.deliveredAt[r.receipts[0].Promise.Hash()]; isKnown {
+		return nil
+	}
+	parameter := r.parameter()
+	parameter.WaitFor = "delivered"
+	return call(u.anyGateway().URL(), nil, "keelhaul_promise", parameter)
 }
