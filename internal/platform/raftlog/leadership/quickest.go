@@ -18,6 +18,9 @@ const (
 	favorPatience = 8 * speedPatience
 	// stallsPerReceipt is how often a request needs the leader to run: when it arrives, and when it is committed.
 	stallsPerReceipt = 2
+	// queueAllowance is how much of an overloaded leader's round trips and writes is put down to queues, which any leader
+	// would have. The rest counts, since a leader that is slow enough backs its gateways up at an ordinary load.
+	queueAllowance = 100 * time.Millisecond
 
 	// A replica that has made way goes on offering what it delivered as the leader for shortHandicap, so that trouble which
 	// comes and goes does not pull the lead back and forth. If it has recovered within quickRecovery, then leading itself
@@ -51,8 +54,6 @@ func (j *Judge) bidReceipt(leads bool) time.Duration {
 	switch {
 	case !j.competes || j.reach.IsDamaged:
 		return 0
-	case leads && j.reach.IsOverloaded:
-		return max(stallsPerReceipt*j.reach.Stall, time.Microsecond) // The rest would be as slow at any other leader.
 	case leads:
 		return max(receipt, time.Microsecond)
 	}
@@ -68,12 +69,17 @@ func (j *Judge) bidReceipt(leads bool) time.Duration {
 	return max(receipt, time.Microsecond)
 }
 
+// receiptBeside returns this leader's offer.receipt, for a comparison with a peer's. No gateway is further away than it is by
+// way of the peer. The rest is the wait behind the gateway's own frames.
+func (j *Judge) receiptBeside(p *Link) time.Duration {
+	return j.offer.receipt - max(j.offer.toGateways-p.offer.toGateways-p.usualTrip.Value(), 0)
+}
+
 // patienceWith returns for how long a peer must keep its present offer to win the lead, or 0 if that offer wins nothing.
 func (j *Judge) patienceWith(p *Link) time.Duration {
 	own, peer := j.offer, p.offer
-	if !j.reach.IsOverloaded {
-		// No gateway is further away than it is by way of the peer. The rest is the wait behind the gateway's own frames.
-		own.receipt -= max(own.toGateways-peer.toGateways-p.usualTrip.Value(), 0)
+	if own.receipt = j.receiptBeside(p); j.reach.IsOverloaded && own.receipt > 0 {
+		own.receipt = max(own.receipt-queueAllowance, stallsPerReceipt*j.reach.Stall, time.Microsecond)
 	}
 	switch {
 	case peer.receipt == 0 || own.receipt <= 0 || peer.gateways < own.gateways:
@@ -111,7 +117,7 @@ func (j *Judge) ruleOnSpeed(passed time.Duration, couldSucceed func(id uint64) b
 	for _, p := range j.links.all {
 		p.aheadFor = min(p.aheadFor, speedPatience-handOverInterval)
 	}
-	j.takeHandicap(j.offer.receipt)
+	j.takeHandicap(j.receiptBeside(best))
 	return &Ruling{Successor: bestID, IsByOrder: j.patienceWith(best) == favorPatience, Evidence: []any{
 		"receipt", j.offer.receipt, "itsReceipt", best.offer.receipt, "roundTrip", j.links.usualAnswerTime(0),
 		"disk", j.links.usualWrite.Value(), "toGateways", j.reach.RoundTrip, "stalls", j.reach.Stall,

@@ -1,7 +1,6 @@
 package leadership
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
@@ -14,7 +13,7 @@ func newRace(reach Reach) (*Judge, *Link) {
 	links.Add()
 	peer := links.Add()
 	peer.isKnown, peer.offer = true, offer{isFit: true, gateways: 1, receipt: ms}
-	peer.usualTrip = Floor{slots: [4]time.Duration(slices.Repeat([]time.Duration{reach.RoundTrip}, 4))}
+	peer.usualTrip = steadyFloor(reach.RoundTrip)
 	links.SetVoters([]uint64{1, 2})
 	j := NewJudge(links)
 	reach.Gateways = 1
@@ -25,7 +24,7 @@ func newRace(reach Reach) (*Judge, *Link) {
 func isPeer(id uint64) bool { return id == 2 }
 
 // The simulation has no processors, and too few requests for an overload.
-func TestAnOverloadedLeaderMakesWayOnlyIfItStalls(t *testing.T) {
+func TestAnOverloadedLeaderMakesWayIfItStalls(t *testing.T) {
 	for _, c := range []struct {
 		reach    Reach
 		makesWay bool
@@ -42,6 +41,30 @@ func TestAnOverloadedLeaderMakesWayOnlyIfItStalls(t *testing.T) {
 		}
 	}
 }
+
+// Such a leader backs its gateways up at a load that any other would serve.
+//
+// Guarantees: G58.
+func TestAnOverloadedLeaderMakesWayIfQueuesDoNotExplainItsDelay(t *testing.T) {
+	for name, c := range map[string]struct {
+		toPeer, toGateways, write time.Duration
+		makesWay                  bool
+	}{
+		"it is distant":                  {toPeer: 80 * ms, toGateways: 80 * ms, makesWay: true},
+		"its disk is slow":               {write: 200 * ms, makesWay: true},
+		"the gateways' frames queue":     {toPeer: ms, toGateways: 300 * ms},
+		"all of its queues are standing": {toPeer: 30 * ms, toGateways: 300 * ms, write: 30 * ms},
+	} {
+		j, peer := newRace(Reach{RoundTrip: c.toGateways, IsOverloaded: true})
+		peer.usualTrip, j.links.usualWrite = steadyFloor(c.toPeer), steadyFloor(c.write)
+		j.UpdateOffer(true, 0, speedPatience)
+		if ruling := j.Rule(2*speedPatience, isPeer); (ruling != nil) != c.makesWay {
+			t.Errorf("%s, and the ruling is %+v", name, ruling)
+		}
+	}
+}
+
+func steadyFloor(d time.Duration) Floor { return Floor{slots: [4]time.Duration{d, d, d, d}} }
 
 func TestAFollowerOnABusyHostCanWinButDoesNotComeBackIfItWasShortOfCores(t *testing.T) {
 	j, peer := newRace(Reach{RoundTrip: 50 * ms})
