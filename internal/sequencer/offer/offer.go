@@ -1,6 +1,7 @@
 package offer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -51,10 +52,11 @@ func (o *Meter) HearAck(now time.Time, gateway string, ack *protocol.HeartbeatAc
 	o.reach.hearAck(now, gateway, ack)
 }
 
-// SlowRoundTrip returns what the slower round trips to a gateway keep taking, or 0.
+// SlowRoundTrip returns what the slower round trips to a gateway keep taking, or 0 if it is not heard. Until there
+// are enough of them, it returns the plain round trip.
 func (o *Meter) SlowRoundTrip(gateway string) time.Duration {
 	if link := o.reach.links[gateway]; link != nil {
-		return link.slowTrip.Value()
+		return cmp.Or(link.slowTrip.Value(), link.roundTrip)
 	}
 	return 0
 }

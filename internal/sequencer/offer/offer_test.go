@@ -74,3 +74,19 @@ func TestStallsCountUnlessTheProcessIsBusyEnoughToCauseThem(t *testing.T) {
 		}
 	}
 }
+
+// Clients would take such a gateway for the nearest, and all move to it.
+func TestADistantGatewayDoesNotSeemNearAfterItsStartOrAPause(t *testing.T) {
+	o, now := NewMeter(nil, "", nil), time.Unix(0, 0)
+	for beat := range 10 * tripsPerRound {
+		now = now.Add(timing.HeartbeatInterval)
+		o.reach.advance(now, 0)
+		if isPaused := beat/tripsPerRound == 5; isPaused {
+			continue
+		}
+		o.HearAck(now.Add(20*ms), "distant", &protocol.HeartbeatAck{Interval: o.Interval(now), Leading: true})
+		if got := o.SlowRoundTrip("distant"); got != 20*ms {
+			t.Fatalf("after heartbeat %d the round trip is %v, want 20 ms", beat, got)
+		}
+	}
+}
