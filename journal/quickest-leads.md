@@ -22,7 +22,7 @@ formula. A leader is slower than its followers because it leads, and a noisy hos
 | Round trips and writes count by their *floor*, the least of 300 to 400 ms. | Noise and queues only add to a sample. Under 40,000 requests a second on a host with a load of over 100, a follower's figure was 0.8 to 1.4 ms, while the p50 of receipts was 12 to 19. | The last sample, which the old rule uses. It suits a threshold of 450 ms, and not one of 5. Not built. |
 | A stall is an oversleep of a 5 ms probe, and counts if stalls fill a tenth of the time, unless the process is busy enough to cause them. | A floor does not show a process that is stopped half of the time, and idle cores hide it from the old measure of processors. | The event loop's own pauses, which grow with its load. Not built. |
 | A leader's way to a gateway counts as at most the way through the peer. | The rest is the queue of that gateway's frames. The simulation's test of a loaded leader failed without this. | |
-| While a gateway has its whole budget under way, only stalls count. | In overload every queue stands, and the floors rise too. 120,000 requests a second on 18 cores, twice what they served, moved nothing. | |
+| While a gateway has its whole budget under way, 100 ms of the round trips and writes are excused. | In overload every queue stands, and the floors rise too. 120,000 requests a second on 18 cores, twice what they served, moved nothing. | To excuse all but stalls, as we first did. A distant leader then [caused the overload that excused it](bugs/2820-distant-leader-hides-behind-its-own-overload.md). |
 | The patience grows by the round trip to the peer. | When all links became 850 ms slow at once, the peer's old figure won. | Both must agree, as in the old rule. It would need another field. |
 | Who has made way keeps its bad figure for 10 s, or a minute if it recovers within 600 ms. | That is the sign that leading made it slow, as a full link does. The lead then moves twice, and stays. | A pause that doubles with each move. It would miss the 3 s when one leader after another is slowed. |
 | A named zone counts only its own gateways, and wins ties. | By the triangle inequality, its healthy sequencer is then never slower than another, whatever the map. | A fixed bonus, which a large enough distance outweighs. |

@@ -1057,5 +1057,10 @@ The command removes the last three from a bug that is no longer open.
 | 2802 | [Open blocks can keep what they read from a block that was then made anew](2802-open-blocks-outlive-a-block-that-is-made-anew.md) | fixed |
 | 2803 | [Calls of a deleted account run at 2.5 million gas a second](2803-a-missing-account-makes-a-contract-very-slow.md) | fixed |
 | 2804 | [A restart puts off a payout that early results have seen](2804-a-restart-puts-off-a-payout-that-results-have-seen.md) | fixed |
+| 2820 | [A distant leader backs its gateways up, and then keeps the lead because they are backed up](2820-distant-leader-hides-behind-its-own-overload.md) | fixed |
+| 2821 | [A gateway that has just started or paused tells clients that the leader is 0 ms away](2821-new-gateway-seems-nearest.md) | fixed |
+| 2822 | [At full load, requests are refused until a distant leader has made way](2822-full-load-is-refused-until-a-distant-leader-makes-way.md) | open |
+| 2823 | [A slow leader stays while both others have a handicap](2823-handicaps-leave-a-slow-leader-no-successor.md) | open |
+| 2824 | [A leader that is slow most of the time stays, if it has quick moments](2824-leader-that-is-slow-most-of-the-time-stays.md) | open |
 
 <!-- end of generated -->

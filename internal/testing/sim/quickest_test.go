@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // newLoadedStory returns a story whose clients send requests.
@@ -176,4 +178,45 @@ func TestTheNamedZoneLeadsWhileItsSequencerIsHealthy(t *testing.T) {
 		s.expectMoves(1, 15_000)
 		s.expectLeader(favored)
 	}
+}
+
+// Each fault ends just as its leader has made way, which is taken for a sign that leading was the cause.
+func TestASlowLeaderMakesWayForOneThatHasLongRecovered(t *testing.T) {
+	t.Parallel()
+	s := newLoadedStory(t, 0)
+	for range 2 {
+		slow := s.leader(config.Sequencer)
+		slow.diskLatency = 100
+		moves := s.countMoves(5000, func() {
+			if !slow.log.Leading() {
+				slow.diskLatency = 0
+			}
+		})
+		if moves != 1 {
+			t.Fatalf("the lead has moved %d times, want once", moves)
+		}
+	}
+	s.runFor(5000)
+	s.leader(config.Sequencer).diskLatency = 30
+	knownbug.Expect(t, 2823, func() error { return s.awaitMove(func() {}) })
+}
+
+func TestALeaderThatIsSlowMostOfTheTimeMakesWay(t *testing.T) {
+	t.Parallel()
+	s := newLoadedStory(t, 0)
+	slow, began := s.leader(config.Sequencer), s.now
+	comeAndGo := func() {
+		if s.setDistance(slow.node, 0); (s.now-began)%1400 < 1000 {
+			s.setDistance(slow.node, 60)
+		}
+	}
+	knownbug.Expect(t, 2824, func() error { return s.awaitMove(comeAndGo) })
+}
+
+// awaitMove gives a slow leader twice the time that it may take to make way.
+func (s story) awaitMove(each func()) error {
+	if s.countMoves(6000, each) == 0 {
+		return errors.New("the slow leader still leads after 6 s")
+	}
+	return nil
 }
