@@ -127,8 +127,7 @@ func found(t *testing.T) *life {
 		"--gateways", two, "--sequencers", three, "--settlement", three, "--oracles", two, "--chains", one,
 		"--chain", "ferrow:7001:500,quay:7002:1000,tallis:7003:500", "--evm", "quay", "--alloc", alice.address.Hex()+"=100")
 	hasten(t, devnet.ConfigDir(dir))
-	archive := devnet.DataDir(dir, archiveOracle)
-	harness.Must(t, errors.Join(os.MkdirAll(archive, 0o700), os.WriteFile(filepath.Join(archive, "record-archive"), nil, 0o600)))
+	l.makeArchive()
 
 	network := l.Config()
 	l.operator, l.lastPort = network.Genesis.Operator, port+len(network.Nodes)
@@ -140,6 +139,12 @@ func found(t *testing.T) *life {
 	l.Start()
 	l.dial()
 	return l
+}
+
+// makeArchive tells one oracle, before its first start, to prune nothing. The audits need it, however long the steps take.
+func (l *life) makeArchive() {
+	archive := devnet.DataDir(l.Dir, archiveOracle)
+	harness.Must(l.t, errors.Join(os.MkdirAll(archive, 0o700), os.WriteFile(filepath.Join(archive, "record-archive"), nil, 0o600)))
 }
 
 // hasten shortens blocks, the claim window and the kept history. It edits text, to leave the files in the old format.

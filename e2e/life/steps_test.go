@@ -253,6 +253,7 @@ func (l *life) succeedFrom(disks ...string) {
 	next, domain := filepath.Join(l.t.TempDir(), "next"), l.client.Network().Domain
 	l.t.Log(l.Run(append([]string{"recover apply --successor --lose-chain-blocks --out", next, l.backup}, disks...)...))
 	l.MoveTo(next)
+	l.makeArchive()
 	l.Start()
 	if l.dial(); l.client.Network().Domain == domain {
 		l.t.Fatal("the successor has the old domain")
