@@ -305,7 +305,7 @@ func (e *electorate) judge(reports map[string]*protocol.DiskReport, reach uint64
 		return verdict, errAwaitsReports
 	}
 	byDisks := checkElection(reports, e.log.List().Voters, reach)
-	if reach == 0 { // Only the witnesses can tell whether empty disks are a loss, or a new network.
+	if reach == 0 && e.isNew() { // Only the witnesses can tell whether empty disks are a loss, or a new network.
 		return verdict, cmp.Or(byWitnesses, byDisks)
 	}
 	return verdict, cmp.Or(byDisks, byWitnesses)
