@@ -26,7 +26,9 @@ func (c *Chain) noteBooked() (mustWait bool) {
 		b.awaitedSince = time.Time{}
 		return false
 	}
-	if b.awaitedSince.IsZero() {
+	// A node that is cut off from settlement gets no page, and makes no block final either. So that time does not count.
+	isCutOff := !c.finality.hearsLeader(c.tickedAt) && !c.finality.hearsRelay(c.tickedAt)
+	if b.awaitedSince.IsZero() || (isCutOff && c.HasTwin() && !c.mustSealForASuccessor()) {
 		b.awaitedSince = c.tickedAt
 	}
 	grace := time.Duration(int64(s.genesis.GraceBlocks)*s.genesis.SettlementBlockMs) * time.Millisecond

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"testing"
+	"time"
 
 	"github.com/holiman/uint256"
 
@@ -36,17 +37,34 @@ func TestALoneNodePutsOffAPayoutUntilItHasItsPage(t *testing.T) {
 func TestATwinWaitsForAPageButBreaksNoPromiseForIt(t *testing.T) {
 	for credited, comes := range map[int64]bool{11: true, 1: false} {
 		r, booked := newBookingRig(t, true)
-		r.Run(mostPageWait / 2)
+		r.runHearingSettlement(mostPageWait / 2)
 		Want(t, "the last block while the page is awaited", r.sealed(), 0)
 		if comes {
 			*booked = 2
 			r.Run(Tick)
 		} else {
-			r.Run(mostPageWait / 2)
+			r.runHearingSettlement(mostPageWait / 2)
 		}
 		Want(t, "the last block", r.sealed(), 1)
 		Want(t, "what it credits", r.gainOf(dave), credited)
 	}
+}
+
+func (r *rig) runHearingSettlement(d time.Duration) {
+	for range d / Tick {
+		r.SettlementStatus(0, 0)
+		r.Run(Tick)
+	}
+}
+
+func TestATwinThatIsCutOffFromSettlementWaitsOnForAPage(t *testing.T) {
+	r, booked := newBookingRig(t, true)
+	r.Run(2 * mostPageWait)
+	r.runHearingSettlement(mostPageWait / 2)
+	Want(t, "the last block while the page is awaited", r.sealed(), 0)
+	*booked = 2
+	r.Run(Tick)
+	Want(t, "what is credited", r.gainOf(dave), 11)
 }
 
 // An earlier process of the node may have given results of the next block, which saw the payout.
