@@ -28,3 +28,6 @@ for which [the kernel queues a woken thread](tail.md) behind a busy one, and a r
 
 Signing the whole run beforehand would take 3.7 GB for a minute, and cannot follow a refusal. A draft instead foresees its nonces, and
 is signed again if a refusal has changed them.
+
+So the pacers now share one timetable, and wake in turn. That [cut the p99 to 0.2 ms](runs/cost-of-the-new-path.md), on a quicker network. The
+cores fell by a fifth, and so miss the goal of a half.

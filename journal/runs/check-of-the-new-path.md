@@ -1,12 +1,12 @@
 # An independent check of the receipt's new path
 
-The tester wrote none of [receipts at the commit](../receipt-at-the-commit.md), [early permits](../early-permits.md),
+The same check wrote none of [receipts at the commit](../receipt-at-the-commit.md), [early permits](../early-permits.md),
 [relayed legs](../relayed-legs.md), [the one path](../one-path.md), [the choice of leader](../quickest-leads.md) or the gateways' reuse of
 memory. The runs are of `b38655e2`, and those marked * of `4030ed34`, which has the fixes. The 32-core machine was shared, at a load of
 100 to 240. So **no run says anything of speed**, and every schedule missed some limit on time.
 
 No run gave a wrong answer, lost a promise, or left a broken one unpaid. Reading the code led to three bugs, each then shown on real processes
-and fixed. The tester wrote the fixes, so nobody else has checked those.
+and fixed. The same check wrote the fixes, so nobody else has checked those.
 
 | bug | what happened |
 | --- | --- |
