@@ -2,9 +2,11 @@ package e2e
 
 import (
 	"cmp"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -169,4 +171,23 @@ func (n *oldNetwork) launch(binary, name string) {
 	check(n.t, cmd.Start())
 	n.node(name).PID = cmd.Process.Pid
 	n.byHand[name] = cmd
+}
+
+func TestTheBenchFoundsANetworkThatTheProgramOfItsNodesCanRun(t *testing.T) {
+	program := harness.BuildCommit(t, harness.ReleaseBefore)
+	dir, port := harness.Reserve(t)
+	load, err := workload.Load(backgroundWorkload)
+	check(t, err)
+	load.Phases = load.Phases[len(load.Phases)-1:]
+	load.Phases[0].Seconds = 2
+	text, err := json.Marshal(load)
+	check(t, err)
+	file, reportFile := filepath.Join(t.TempDir(), "workload.json"), filepath.Join(t.TempDir(), "report.json")
+	check(t, os.WriteFile(file, text, 0o644))
+	succeeds(t, "bench", "--workload", file, "--program", program, "--dir", dir, "--port", strconv.Itoa(port), "--report", reportFile)
+	result, err := readJSON[report.Report](reportFile)
+	check(t, err)
+	if result.Receipts == 0 {
+		t.Error("no request got a receipt")
+	}
 }

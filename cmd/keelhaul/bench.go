@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/bench"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -106,12 +107,21 @@ func loadWorkload(path string, rate *float64) (*workload.Workload, error) {
 
 // runLocal starts a local network, runs the workload against it, and stops the network.
 func (c *benchCmd) runLocal(ctx context.Context, o bench.Options) (err error) {
+	release := genesis.LatestRelease
+	if c.Program != "" {
+		if release, err = devnet.ReleaseOf(ctx, c.Program); err != nil {
+			return err
+		}
+	}
 	fmt.Printf("Starting the network in %s.\n", c.Dir)
 	o.Local, err = devnet.Up(ctx, devnet.Options{
 		Dir: c.Dir, Port: c.Port, Gateways: o.Workload.Gateways(), Standbys: o.Workload.Network.Standbys,
-		Zones:   o.Workload.Network.Zones,
-		Binary:  c.Program,
-		Genesis: o.Workload.Shape,
+		Zones:  o.Workload.Network.Zones,
+		Binary: c.Program,
+		Genesis: func(g *genesis.Genesis) {
+			o.Workload.Shape(g)
+			g.Release = min(g.Release, release)
+		},
 		Tuning: func(t *config.Tuning) {
 			config.Rate(o.Workload.PeakRate()).SizeLoadTest(t)
 			t.LeadZone = o.Workload.Network.LeadZone
