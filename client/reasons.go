@@ -61,6 +61,11 @@ const (
 	ErrUnauthorizedBeneficiary Reason = "unauthorized_beneficiary"
 	// The record does not show that the transaction was included without its bundle, or not yet.
 	ErrNoSplit Reason = "no_split"
+	// With mustSucceed: a leg fails on the promised state. The error has its index as data.leg, and what its contract
+	// returns as data.revertData.
+	ErrWouldRevert Reason = "would_revert"
+	// With mustSucceed: the legs succeeded in each trial, but each was outdated before the promise.
+	ErrContended Reason = "contended"
 	// No acceptable block has room.
 	ErrBlockFull Reason = "block_full"
 	// The busy account is the recipient: the transaction would take it over its share of the block.

@@ -59,6 +59,11 @@ export type NodeReason =
   | 'unauthorized_beneficiary'
   // The record does not show that the transaction was included without its bundle, or not yet.
   | 'no_split'
+  // With mustSucceed: a leg fails on the promised state. The error has its index as data.leg, and what its contract
+  // returns as data.revertData.
+  | 'would_revert'
+  // With mustSucceed: the legs succeeded in each trial, but each was outdated before the promise.
+  | 'contended'
   // No acceptable block has room.
   | 'block_full'
   // The busy account is the recipient: the transaction would take it over its share of the block.

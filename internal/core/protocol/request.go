@@ -80,6 +80,10 @@ type Request struct {
 	// Drafts stand for the transactions that are to be priced. Nobody has signed them.
 	Drafts []ethtx.Tx
 
+	// Demand says whether the legs must succeed. It stays in the gateway, which then sends a Trial, and no MayWait.
+	Demand Demand
+	Trial  *Trial
+
 	// MayWait lets the request wait in the book, for anything but a gap in its nonces. MayWaitForGap adds that.
 	MayWait, MayWaitForGap bool
 	// Client stands for the address or API key whose share of the book's waiting room the request uses. Connection tells
@@ -137,8 +141,9 @@ const (
 	flagCover   // Penalty and Beneficiary follow
 	flagArrival // ClosedUntilMs follows
 	flagTakesAnyPenalty
-	flagLead // GatewayLeadMs follows
-	allFlags = 1<<iota - 1
+	flagLead  // GatewayLeadMs follows
+	flagTrial // Trial follows
+	allFlags  = 1<<iota - 1
 )
 
 func flagIf(isSet bool, flag uint64) uint64 {
@@ -154,7 +159,7 @@ func appendOptions(b []byte, r *Request) []byte {
 	b = wire.AppendUint(b, flagIf(r.AnySalt, flagAnySalt)|flagIf(r.TakesLess, flagTakesLess)|flagIf(r.Renews, flagRenews)|
 		flagIf(r.MayWait, flagMayWait)|flagIf(r.MayWaitForGap, flagMayWaitForGap)|flagIf(hasLimits, flagLimits)|
 		flagIf(r.NamesCover(), flagCover)|flagIf(r.ClosedUntilMs != 0, flagArrival)|flagIf(r.TakesAnyPenalty, flagTakesAnyPenalty)|
-		flagIf(r.GatewayLeadMs != 0, flagLead))
+		flagIf(r.GatewayLeadMs != 0, flagLead)|flagIf(r.Trial != nil, flagTrial))
 	if r.MayWait {
 		b = wire.AppendUint(wire.AppendUint(b, uint64(r.Client)), r.Connection)
 	}
@@ -172,6 +177,9 @@ func appendOptions(b []byte, r *Request) []byte {
 	}
 	if r.GatewayLeadMs != 0 {
 		b = wire.AppendUint(b, r.GatewayLeadMs)
+	}
+	if r.Trial != nil {
+		b = appendTrial(b, r.Trial)
 	}
 	return b
 }
@@ -210,10 +218,15 @@ func readOptions(in *wire.Reader, r *Request) {
 			in.Fail()
 		}
 	}
+	if flags&flagTrial != 0 {
+		if r.Trial = readTrial(in); r.MayWait { // No trial outlasts a wait.
+			in.Fail()
+		}
+	}
 }
 
 // NeedsRelease6 reports whether a replica of release 5 cannot read the request.
-func (r *Request) NeedsRelease6() bool { return r.GatewayLeadMs != 0 }
+func (r *Request) NeedsRelease6() bool { return r.GatewayLeadMs != 0 || r.Trial != nil }
 
 // An Origin is a request's place among all that one gateway process has forwarded.
 type Origin struct {

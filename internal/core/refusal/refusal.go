@@ -49,6 +49,8 @@ const (
 	UnauthorizedBeneficiary
 	NoSplit
 	Lost
+	WouldRevert
+	Contended
 	Count // the number of reasons, None included
 )
 
@@ -86,6 +88,9 @@ type Error struct {
 	NonceUnknown bool
 	// LimitsPassed is set with Unavailable or Pruned if the reason would be Expired, but for a promise that may have broken.
 	LimitsPassed bool
+	// Leg and RevertData are set with WouldRevert: the index of the transaction that fails, and what its contract returns, in 0x-hex.
+	Leg        int
+	RevertData string
 }
 
 // Unwrap returns the Reason.

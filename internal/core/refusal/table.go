@@ -201,6 +201,17 @@ var reasons = [Count]struct {
 		"the record shows no split to pay for; report a bound transaction once its block is final",
 		"The record does not show that the transaction was [included without its bundle](record.md#splits), or not yet.",
 	},
+	WouldRevert: {
+		"would_revert", WrongState,
+		"nothing was promised or paid; change the transactions, or send them again once the state has changed",
+		"With `mustSucceed`: a leg fails on the promised state. The error has its index as `data.leg`, and " +
+			"what its contract returns as `data.revertData`.",
+	},
+	Contended: {
+		"contended", WrongState,
+		"other legs kept coming between the trial and the promise; nothing was promised or paid, so send the request again",
+		"With `mustSucceed`: the legs succeeded in each trial, but each was outdated before the promise.",
+	},
 	UnauthorizedBeneficiary: {
 		"unauthorized_beneficiary", WrongState,
 		"the first leg's sender has not authorized this beneficiary; bind that leg to the bundle and its terms",

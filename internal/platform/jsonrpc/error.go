@@ -63,6 +63,7 @@ func errorObject(err error) Error {
 		object.Data.NonceUnknown = e.NonceUnknown
 		object.Data.MinGasPrice = hexutil.Uint64(e.MinGasPrice)
 		object.Data.LimitsPassed = e.LimitsPassed
+		object.Data.Leg, object.Data.RevertData = hexutil.Uint(e.Leg), e.RevertData
 	}
 	return object
 }
@@ -97,6 +98,8 @@ func appendErrorObject(b []byte, e Error) []byte {
 			if !e.Data.NonceUnknown {
 				b = fmt.Appendf(b, `,"expectedNonce":"%s"`, e.Data.ExpectedNonce)
 			}
+		case refusal.WouldRevert.String():
+			b = appendString(fmt.Appendf(b, `,"leg":"%s","revertData":`, e.Data.Leg), e.Data.RevertData)
 		case refusal.Underpriced.String(), refusal.AccountLimit.String():
 			if e.Data.MinGasPrice > 0 || e.Data.Reason == refusal.Underpriced.String() {
 				b = fmt.Appendf(b, `,"chainId":"%s","minGasPrice":"%s"`, e.Data.ChainID, e.Data.MinGasPrice)

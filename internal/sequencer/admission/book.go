@@ -309,6 +309,8 @@ func (b *Book) judge(e *Entry, r *protocol.Request) (id *common.Hash, decision D
 	}
 	if decision = b.check(e, r); decision.Refusal != refusal.None {
 		decision = b.unlessForgotten(r.Txs, b.preferSpentNonce(r.Txs, decision))
+	} else if r.Trial != nil {
+		decision = b.checkTrial(r)
 	}
 	return id, decision
 }

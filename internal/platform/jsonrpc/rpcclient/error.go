@@ -25,6 +25,8 @@ type ErrorData struct {
 	ExpectedNonce hexutil.Uint64 `json:"expectedNonce"`
 	MinGasPrice   hexutil.Uint64 `json:"minGasPrice"`
 	LimitsPassed  bool           `json:"limitsPassed,omitempty"`
+	Leg           hexutil.Uint   `json:"leg,omitzero"`
+	RevertData    string         `json:"revertData,omitempty"`
 	// NonceUnknown says that a nonce_too_low has no expectedNonce.
 	NonceUnknown bool `json:"-"`
 	// TxHash is sent in place of the whole object, in the timeout error of EIP-7966.
@@ -77,6 +79,8 @@ func (e *Error) Unwrap() error {
 				ExpectedNonce: uint64(e.Data.ExpectedNonce),
 				NonceUnknown:  e.Data.NonceUnknown,
 				MinGasPrice:   uint64(e.Data.MinGasPrice),
+				Leg:           int(e.Data.Leg),
+				RevertData:    e.Data.RevertData,
 			}
 		}
 	}

@@ -1,0 +1,63 @@
+package admission
+
+import (
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func TestATrialHoldsOnlyWhileNoWatchedLegHasComeSince(t *testing.T) {
+	const pool, other = 7, 8
+	for name, c := range map[string]struct {
+		since      []byte // the recipients of the legs after the trial
+		watchesAll bool
+		after      protocol.Cursor
+		block      promise.BlockNumber
+		want       refusal.Reason
+	}{
+		"nothing has come":            {nil, true, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.None},
+		"a leg for another recipient": {[]byte{other}, false, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.None},
+		"any leg":                     {[]byte{other}, true, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.Contended},
+		"a leg for the same":          {[]byte{other, pool}, false, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.Contended},
+		"one in a later block":        {nil, false, protocol.Cursor{Block: 4}, 5, refusal.Contended},
+		"too many to look at":         {make([]byte, maxLegsAfterTrial+1), false, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.Contended},
+		"another block":               {nil, false, protocol.Cursor{Block: 5, Next: 1}, 6, refusal.Contended},
+		"legs that the book lacks":    {nil, false, protocol.Cursor{Block: 5, Next: 2}, 5, refusal.Contended},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, func(g *genesis.Genesis) { g.Chains[ferrow].GasLimit = 1e8 })
+			for nonce, to := range append([]byte{pool}, c.since...) {
+				r.promised(spend{from: 1, to: to, nonce: uint64(nonce)})
+			}
+			r.promised(spend{chain: quay, from: 1, to: pool})
+			request := r.request(spend{from: 2, to: pool}, spend{chain: quay, from: 2, to: other})
+			tried := protocol.TriedChain{ChainID: r.genesis.Chains[ferrow].ChainID, After: c.after, Block: c.block}
+			request.Trial = &protocol.Trial{WatchesAll: c.watchesAll, Chains: []protocol.TriedChain{tried}}
+			if c.want == refusal.None {
+				if d := r.ask(request); d.Batch == nil {
+					t.Fatalf("refused: %v", d.Refusal)
+				}
+			} else if d := r.refused(c.want, request); d.Number != 5 || d.Chain != ferrow {
+				t.Errorf("the refusal names block %d of chain %d", d.Number, d.Chain)
+			}
+		})
+	}
+}
+
+func TestAFailedTrialHidesNeitherAnEarlierPromiseNorAnotherRefusal(t *testing.T) {
+	r := newRig(t)
+	failed := func(s spend) *protocol.Request {
+		request := r.request(s)
+		request.Trial = &protocol.Trial{HasFailed: true}
+		return request
+	}
+	r.refused(refusal.WouldRevert, failed(spend{from: 1}))
+	r.refused(refusal.NonceTooHigh, failed(spend{from: 1, nonce: 1}))
+	first := r.promised(spend{from: 1})
+	if d := r.ask(failed(spend{from: 1})); d.Batch == nil || d.Sequence() != first.Sequence {
+		t.Errorf("the repeat got %+v", d)
+	}
+}
