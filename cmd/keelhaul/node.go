@@ -63,7 +63,7 @@ func waive(n *node.Node, witnesses []string) error {
 
 // archiveFlag is the flag that makes an oracle keep its history.
 type archiveFlag struct {
-	Archive bool `help:"For an oracle: never prune the record. This lasts until you delete the file record-archive in the data directory."`
+	Archive bool `help:"For an oracle: prune the record only beyond tuning.archive_mib and archive_for, if they are set. This lasts until you delete the file record-archive in the data directory."`
 }
 
 func (f archiveFlag) applyTo(n *node.Node) error {

@@ -37,6 +37,9 @@ func (h *nodeHost) openLog(log epochs.Log) (*Sequencer, *storage.Files, error) {
 		Streams: admission.Streams, LogBytes: logBytes,
 		Anchor: raftlog.AnchorPath(h.Node, log.ID()), CarryBytes: storage.MaxCarryBytes,
 	}
+	if err := epochs.PruneLogs(h.DataDir, h.Net.Tuning.KeptOldLogs()); err != nil {
+		h.Logger.Warn("cannot remove the oldest logs that overrides have left", "error", err)
+	}
 	files, stored, err := storage.OpenFiles(disk.OS, epochs.LogDir(h.DataDir, log.Era), options)
 	if err != nil {
 		return nil, nil, err

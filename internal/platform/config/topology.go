@@ -85,6 +85,11 @@ type Tuning struct {
 	// is beyond either bound, but never what a claim needs.
 	RetainMiB int64         `toml:"retain_mib"`
 	RetainFor time.Duration `toml:"retain_for"`
+	// ArchiveMiB and ArchiveFor take the place of those two for an archive oracle, and so bound its memory too. 0 is no bound.
+	ArchiveMiB int64         `toml:"archive_mib,omitzero"`
+	ArchiveFor time.Duration `toml:"archive_for,omitzero"`
+	// OldLogs is how many logs from before overrides a sequencer keeps. 0 stands for defaultOldLogs.
+	OldLogs int `toml:"old_logs,omitzero"`
 	// IndexMiB bounds each chain's index of pruned transactions, and each copy of it. 0 stands for an eighth of RetainMiB.
 	IndexMiB int64 `toml:"index_mib,omitzero"`
 	// EVMHistoryMiB bounds the blocks of an EVM chain, which are never pruned. Beyond it the chain gets no promises.
@@ -104,6 +109,12 @@ type Tuning struct {
 
 // IndexBytes returns how much a chain's index of pruned transactions may take.
 func (t *Tuning) IndexBytes() int64 { return cmp.Or(t.IndexMiB<<20, t.RetainMiB<<20/8) }
+
+// defaultOldLogs allows for an incident that takes several overrides. Each log takes LogMiB and a checkpoint.
+const defaultOldLogs = 4
+
+// KeptOldLogs returns how many logs from before overrides a sequencer keeps.
+func (t *Tuning) KeptOldLogs() int { return cmp.Or(t.OldLogs, defaultOldLogs) }
 
 // DefaultTuning returns settings that suit nodes within a few milliseconds of each other.
 func DefaultTuning() Tuning {
@@ -254,6 +265,12 @@ func (t *Tuning) validate() error {
 		return errors.New("set tuning.chain_legs_per_second and chain_mib_per_second above zero")
 	case t.LogMiB < 1 || t.MaxAccounts < 1 || t.RetainMiB < 1 || t.RetainFor <= 0:
 		return errors.New("set tuning.log_mib, max_accounts, retain_mib and retain_for above zero")
+	case t.ArchiveMiB != 0 && (t.ArchiveMiB < t.RetainMiB || t.ArchiveMiB > maxMiB):
+		return fmt.Errorf("set tuning.archive_mib to between retain_mib and %d, or remove it", int64(maxMiB))
+	case t.ArchiveFor != 0 && t.ArchiveFor < t.RetainFor:
+		return errors.New("set tuning.archive_for to at least retain_for, or remove it")
+	case t.OldLogs < 0:
+		return errors.New("set tuning.old_logs above zero, or remove it")
 	case t.IndexMiB < 0 || t.IndexMiB > maxMiB:
 		return fmt.Errorf("set tuning.index_mib to between 1 and %d, or remove it", int64(maxMiB))
 	case t.EVMHistoryMiB < 1 || t.EVMHistoryMiB > maxMiB:

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"path/filepath"
 	"slices"
 
@@ -58,21 +57,13 @@ func openCheckpointFiles(dir string, options disk.Options) (*store.Checkpoints, 
 }
 
 func openCheckpointer(network *config.Network, name, dir string, blocks *recordstore.Store) (*checkpointer, error) {
-	keepsAll, err := IsKeptForGood(disk.OS, dir)
+	isArchive, err := IsKeptForGood(disk.OS, dir)
 	if err != nil {
 		return nil, err
 	}
 	files, err := openCheckpointFiles(dir, disk.Options{SegmentBytes: segmentBytes(network.Tuning)})
-	c := &checkpointer{
-		files:    files,
-		blocks:   blocks,
-		roots:    &rootFiles{filepath.Join(dir, rootsDir), keepsAll},
-		maxBytes: network.Tuning.RetainMiB << 20,
-		maxAge:   uint64(network.Tuning.RetainFor.Milliseconds() / network.Genesis.SettlementBlockMs),
-	}
-	if keepsAll {
-		c.maxBytes, c.maxAge = math.MaxInt64, math.MaxUint64
-	}
+	c := &checkpointer{files: files, blocks: blocks, roots: &rootFiles{filepath.Join(dir, rootsDir), isArchive}}
+	c.maxBytes, c.maxAge = retentionOf(network, isArchive)
 	names := append(network.Names(config.Settlement), network.Names(config.Oracle)...)
 	if i := slices.Index(names, name); i >= 0 {
 		c.firstAt = uint64(i * checkpointEvery / len(names))

@@ -2,6 +2,7 @@ package verdictstore
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,15 +11,16 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
-// archiveFile marks a data directory whose blocks are never pruned. It is a file and not a setting, so that a start with
+// archiveFile marks the data directory of an archive. It is a file and not a setting, so that a start with
 // a forgotten flag erases no history. Once a store has opened, it holds the number of the first block, so that
 // the loss of the oldest files can never look like pruning.
 const archiveFile = "record-archive"
 
-// KeepForGood makes each later Open of a data directory keep all blocks.
+// KeepForGood makes each later Open of a data directory keep all blocks, unless the tuning bounds archives.
 func KeepForGood(fsys disk.FS, dir string) error {
 	if isMarked, err := IsKeptForGood(fsys, dir); isMarked || err != nil {
 		return err
@@ -53,8 +55,23 @@ func IsKeptForGood(fsys disk.FS, dir string) (bool, error) {
 	return len(marks) > 0, err
 }
 
-// Prunes reports whether the store is no archive.
-func (s *Store) Prunes() bool { return s.checkpoints.maxAge != math.MaxUint64 }
+// retentionOf returns how many bytes a store keeps, and how many blocks before its newest.
+func retentionOf(network *config.Network, isArchive bool) (maxBytes int64, maxAge uint64) {
+	mib, duration := network.Tuning.RetainMiB, network.Tuning.RetainFor
+	if isArchive {
+		mib, duration = network.Tuning.ArchiveMiB, network.Tuning.ArchiveFor
+	}
+	maxAge = math.MaxUint64
+	if duration > 0 {
+		maxAge = uint64(duration.Milliseconds() / network.Genesis.SettlementBlockMs)
+	}
+	return cmp.Or(mib<<20, math.MaxInt64), maxAge
+}
+
+// Prunes reports whether the store has any bound.
+func (s *Store) Prunes() bool {
+	return s.checkpoints.maxAge != math.MaxUint64 || s.checkpoints.maxBytes != math.MaxInt64
+}
 
 // Retention describes the store's settings for pruning.
 func (s *Store) Retention() string {

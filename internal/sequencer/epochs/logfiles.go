@@ -8,15 +8,17 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 )
 
 // The files of a network's first log lie in the data directory itself, and those of a log that began with an override
-// in a directory era-N. Only the latest log is ever opened, and no log is ever removed.
+// in a directory era-N. Only the latest log is ever opened, and PruneLogs removes the oldest.
 const (
 	logDirName = "era-%d"
 	// inheritedFile holds the RLP of Log.Inherited. It is written before the directory of that log is made.
@@ -33,18 +35,46 @@ func LogDir(dataDir string, era protocol.Era) string {
 	return filepath.Join(dataDir, fmt.Sprintf(logDirName, era))
 }
 
-// LatestLog returns the latest log in the data directory.
-func LatestLog(dataDir string, logger *slog.Logger) (log Log, err error) {
+// listEras returns the era of each log in the data directory, in order. The first is 0, whether or not that log is there.
+func listEras(dataDir string) ([]protocol.Era, error) {
 	dirs, err := disk.ListDirs(disk.OS, dataDir)
-	if err != nil {
-		return log, err
-	}
+	eras := []protocol.Era{0}
 	for _, dir := range dirs {
 		var era protocol.Era
 		if _, err := fmt.Sscanf(filepath.Base(dir), logDirName, &era); err == nil && dir == LogDir(dataDir, era) {
-			log.Era = max(log.Era, era)
+			eras = append(eras, era)
 		}
 	}
+	slices.Sort(eras)
+	return eras, err
+}
+
+// PruneLogs removes the logs that overrides have left, except for the newest kept ones.
+func PruneLogs(dataDir string, kept int) error {
+	eras, err := listEras(dataDir)
+	if err != nil {
+		return err
+	}
+	for _, era := range eras[:max(0, len(eras)-1-kept)] {
+		if era == 0 {
+			err = storage.RemoveFiles(disk.OS, dataDir)
+		} else {
+			err = disk.RemoveTree(disk.OS, LogDir(dataDir, era))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// LatestLog returns the latest log in the data directory.
+func LatestLog(dataDir string, logger *slog.Logger) (log Log, err error) {
+	eras, err := listEras(dataDir)
+	if err != nil {
+		return log, err
+	}
+	log.Era = eras[len(eras)-1]
 	if err := readFile(dataDir, fmt.Sprintf(votersFileName, log.Era), &log.Voters); err != nil {
 		logger.Warn("cannot read the first voters of the log, and waits for settlement to name them", "error", err)
 		log.Voters = nil

@@ -116,3 +116,15 @@ func FoundFiles(fsys disk.FS, dir string, data []byte) error {
 	}
 	return errors.Join(err, files.Close())
 }
+
+// RemoveFiles removes the log and the checkpoints of a replica that will never start again. dir may hold other files too.
+func RemoveFiles(fsys disk.FS, dir string) error {
+	dirs, err := disk.ListDirs(fsys, dir)
+	for _, path := range dirs {
+		var number int
+		if _, scanErr := fmt.Sscanf(filepath.Base(path), stateDirName, &number); scanErr == nil || filepath.Base(path) == "log" {
+			err = errors.Join(err, disk.RemoveTree(fsys, path))
+		}
+	}
+	return err
+}
