@@ -72,7 +72,8 @@ func TestNoReceiptLeavesBeforeSomeAnchorHasItsPromise(t *testing.T) {
 func TestTheAnchorOfRelease5IsAWitness(t *testing.T) {
 	for _, goesBack := range []bool{false, true} {
 		c, _ := newOldCluster(t, genesis.Release5)
-		restore := c.backUp()
+		c.run(100 * time.Millisecond)
+		restore, earlier := c.backUp(), c.leader().witnesses.ForOldAnchor()
 		c.propose()
 		if c.run(100 * time.Millisecond); !goesBack {
 			restore = c.backUp()
@@ -80,6 +81,7 @@ func TestTheAnchorOfRelease5IsAWitness(t *testing.T) {
 		written := c.leader().witnesses.ForOldAnchor()
 		restore(anchorsAreLost)
 		c.replicas[1].witnesses.Remember(written)
+		c.replicas[2].witnesses.Remember(earlier) // A follower of release 5 writes its anchor at leisure.
 		c.voucher, c.eras.Held = nil, protocol.Held{}
 		if c.run(2 * time.Second); c.serves() == goesBack {
 			t.Errorf("the disks went back: %t, and a replica serves: %t", goesBack, c.serves())

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/platform/waiver"
 	"github.com/keelhaul/keelhaul/internal/sequencer/chains"
 	"github.com/keelhaul/keelhaul/internal/sequencer/deliver"
 	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
@@ -167,9 +168,12 @@ func (s *Sequencer) updateServing() {
 	}
 }
 
+// Waive takes the operator's waiver for the election that is under way.
+func (s *Sequencer) Waive(nodes ...string) waiver.Answer { return s.witnesses.Waive(s.now, nodes...) }
+
 func (s *Sequencer) isReadyToServe() bool {
 	ready := s.Replica.Leading() && (s.book.Undecided() == 0 || s.mayServeEarly()) && s.hasFirstStatuses()
-	return ready && !s.eras.LacksOverride() && !s.witnesses.LacksPromises(s.now)
+	return ready && s.eras.IsInUse() && !s.eras.LacksOverride() && !s.witnesses.LacksPromises(s.now)
 }
 
 // mayServeEarly reports whether a new leader may take requests while its first entries are undecided, which saves two

@@ -105,13 +105,17 @@ func newRig(t *testing.T) *rig {
 		r.Receive(r.now, chain.Name, nothing)
 	}
 	r.Receive(r.now, "follower", nothing)
-	r.Receive(r.now, "settlement", &protocol.SettlementStatus{
+	status := protocol.SettlementStatus{
 		AskedMs: uint64(r.now.UnixMilli()),
 		Escrow:  new(uint256.Int),
 		Eras:    protocol.Eras{Last: 1, Ticket: r.Replica.Trust().Incarnations},
 		Chains:  make([]protocol.ChainFinality, r.chains.Count()),
-	})
-	r.run(2 * timing.SilentChainWait)
+	}
+	r.Receive(r.now, "settlement", new(status))
+	r.run(timing.SilentChainWait)
+	status.Eras.Held.Basis = r.log.FirstBasis()
+	r.Receive(r.now, "settlement", &status)
+	r.run(timing.SilentChainWait)
 	if !r.Serving() {
 		t.Fatal("the sequencer does not serve")
 	}

@@ -63,7 +63,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	n.Transport.Offer(adminTransfer, h.handleAdmin)
-	waiver.Offer(n, func(waived []string) waiver.Answer { return h.sequencer.witnesses.Waive(h.sequencer.now, waived...) })
+	waiver.Offer(n, func(waived []string) waiver.Answer { return h.sequencer.Waive(waived...) })
 	h.Streamer = history.NewStreamer(n.Transport, &h.signer)
 	defer h.KeepSignatures(n)()
 	if err := n.Run(ctx, h); err != nil {

@@ -89,8 +89,8 @@ func (s *Sequencer) Attach(replica *raftlog.Replica) {
 	s.key = settle.NewKey(s.settlement)
 	s.chains = chains.NewMonitor(replica, s.book, network, host, s.otherSequencers, s.seed)
 	s.windows = chains.NewWindowChooser(replica, s.book, network, s.chains, s.settlement)
-	s.witnesses = witnesses.NewGuard(replica, s.book, s.eras, s.settlement, network, s.log.Era, s.voucherKeys, s.historyLost,
-		s.chains.Topology, host, s.otherSequencers, s.warn)
+	s.witnesses = witnesses.NewGuard(replica.Self, replica, s.book, s.eras, s.settlement, network, s.log.Era, s.voucherKeys,
+		s.historyLost, s.chains.Topology, host, s.otherSequencers, s.warn)
 	s.offer = offer.NewMeter(replica, replica.Self, network)
 	s.load = new(load.Meter)
 

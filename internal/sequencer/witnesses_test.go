@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/sequencer/witnesses"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func (c *cluster) serves() bool {
@@ -93,24 +91,28 @@ func TestRolledBackSequencersPassOverNoSilentChain(t *testing.T) {
 		c, restore := loseSecondPromise(t)
 		restore(anchors)
 		c.silence(silent...)
+		c.run(time.Second)
+		c.waiveAllAnchors() // Only the chain is left to keep them down.
 		if c.run(4 * time.Second); c.serves() {
 			t.Errorf("the anchors %s, and the second promise's number would be given again", anchors)
 		}
 	}
 }
 
-// servesAfterTheLossOfTwoMachines has the leader and one follower commit a promise, and then replaces both by empty machines.
-func servesAfterTheLossOfTwoMachines(t *testing.T, afterTheReceipt time.Duration) bool {
-	c := newCluster(t)
-	c.propose()
-	c.run(200 * time.Millisecond)
+// lastReceiptOfTwoMachines has the leader and one follower commit a promise, while the survivor is cut off.
+func (c *cluster) lastReceiptOfTwoMachines(afterTheReceipt time.Duration) (survivor *replica) {
 	c.runUntilPing()
-	survivor := c.follower()
+	before, survivor := len(c.promisedBlocks()), c.follower()
 	c.silence(survivor.name)
 	c.propose()
-	if c.run(8*clusterStep + afterTheReceipt); len(c.promisedBlocks()) != 2 {
-		t.Fatal("the second receipt has not left")
+	if c.run(8*clusterStep + afterTheReceipt); len(c.promisedBlocks()) != before+1 {
+		c.t.Fatal("the last receipt has not left")
 	}
+	return survivor
+}
+
+// replaceAllBut puts empty machines in the place of the other replicas.
+func (c *cluster) replaceAllBut(survivor *replica) {
 	for _, r := range c.replicas {
 		if r != survivor {
 			r.hardState, r.log, r.anchor = storage.HardState{}, nil, storage.Anchor{IsLost: true}
@@ -119,25 +121,89 @@ func servesAfterTheLossOfTwoMachines(t *testing.T, afterTheReceipt time.Duration
 	}
 	c.inFlight = nil
 	c.silence()
-	c.run(10 * time.Second)
-	return c.serves()
 }
 
 // Guarantees: G4, G35.
 func TestSequencersThatHaveLostADeliveredPromiseWithTheirAnchorsStayDown(t *testing.T) {
-	if servesAfterTheLossOfTwoMachines(t, 50*time.Millisecond) {
-		t.Error("the second promise's number would be given again")
+	c := newCluster(t)
+	c.propose()
+	c.run(200 * time.Millisecond)
+	c.replaceAllBut(c.lastReceiptOfTwoMachines(50 * time.Millisecond))
+	for range 100 {
+		c.waiveAllAnchors()
+		if c.run(100 * time.Millisecond); c.serves() {
+			t.Fatal("the second promise's number would be given again")
+		}
 	}
 }
 
+func (c *cluster) waiveAllAnchors() {
+	for _, r := range c.replicas {
+		r.Waive("a", "b", "c")
+	}
+}
+
+// Guarantees: G4, G35, G38.
 func TestSequencersThatHaveLostAnUndeliveredPromiseWithTheirAnchorsStayDown(t *testing.T) {
-	serves := servesAfterTheLossOfTwoMachines(t, 0)
-	knownbug.Expect(t, 2780, func() error {
-		if serves {
-			return errors.New("the second promise's number would be given again")
+	for name, lose := range map[string]func(c *cluster, survivor *replica, restore func(anchorFate)){
+		"two machines are empty": func(c *cluster, survivor *replica, _ func(anchorFate)) { c.replaceAllBut(survivor) },
+		"the third has restarted too": func(c *cluster, survivor *replica, _ func(anchorFate)) {
+			c.start(survivor)
+			c.replaceAllBut(survivor)
+		},
+		"two come from a backup": func(c *cluster, survivor *replica, restore func(anchorFate)) {
+			survivor.dead = true
+			restore(anchorsAreLost)
+			c.start(survivor)
+		},
+		"all come from a backup": func(_ *cluster, _ *replica, restore func(anchorFate)) { restore(anchorsAreLost) },
+	} {
+		c := newCluster(t)
+		c.propose()
+		c.run(200 * time.Millisecond)
+		restore := c.backUp()
+		lose(c, c.lastReceiptOfTwoMachines(0), restore)
+		c.silence()
+		if c.run(10 * time.Second); c.serves() || !strings.Contains(c.problems(), "have lost their anchors") {
+			t.Errorf("%s: a replica serves: %t, and they say %q", name, c.serves(), c.problems())
 		}
-		return nil
-	})
+	}
+}
+
+// Guarantees: G4, G35.
+func TestSequencersThatHaveLostTheFirstPromiseAndAllElseDoNotPassForNewOnes(t *testing.T) {
+	c := newCluster(t)
+	c.lastReceiptOfTwoMachines(0)
+	c.replaceAllBut(nil)
+	if c.run(10 * time.Second); c.serves() || !strings.Contains(c.problems(), "admin override") {
+		t.Errorf("a replica serves: %t, and they say %q", c.serves(), c.problems())
+	}
+}
+
+// Guarantees: G22, G23.
+func TestOneFullCopyServesAloneIfMostAnchorsAreKeptAndOtherwiseWithAWaiver(t *testing.T) {
+	for lostAnchors := range 3 {
+		c := newCluster(t)
+		c.propose()
+		c.run(200 * time.Millisecond)
+		next := c.leader().book.NextSequence()
+		for i, r := range c.replicas[:2] {
+			if r.hardState, r.log = (storage.HardState{}), nil; i < lostAnchors {
+				r.anchor = storage.Anchor{IsLost: true}
+			}
+			c.start(r)
+		}
+		if c.run(4 * time.Second); lostAnchors == 2 {
+			if c.serves() || !strings.Contains(c.problems(), "keelhaul admin waive a b") {
+				t.Fatalf("a replica serves: %t, and they say %q", c.serves(), c.problems())
+			}
+			c.waiveAllAnchors()
+			c.run(time.Second)
+		}
+		if !c.serves() || c.leader().book.NextSequence() != next {
+			t.Errorf("%d anchors are lost, a replica serves: %t, and they say %q", lostAnchors, c.serves(), c.problems())
+		}
+	}
 }
 
 // Guarantees: G4, G35.
@@ -267,6 +333,9 @@ func TestBadChainsKeepRestartedSequencersDownOnlyIfTheyAreMostOrNoAnchorVouches(
 			}
 			for _, r := range c.replicas {
 				r.witnesses.Waive(c.now, "quay")
+			}
+			if test.anchors == anchorsAreLost {
+				c.waiveAllAnchors()
 			}
 		}
 		if c.run(700 * time.Millisecond); !c.serves() {

@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/voting"
 	"github.com/keelhaul/keelhaul/internal/platform/waiver"
 	"github.com/keelhaul/keelhaul/internal/platform/witness"
 	"github.com/keelhaul/keelhaul/internal/record/query"
@@ -55,9 +56,7 @@ func checkElection(reports map[string]*protocol.DiskReport, voters []string, rea
 			unsound = append(unsound, name)
 		}
 	}
-	// Half of the voters may have been a majority of a shorter list, which only their disks had. One alone is not
-	// doubted, or else two members could not get over the loss of one disk.
-	if len(unsound) == len(voters) || (len(unsound) > 1 && 2*len(unsound) >= len(voters)) {
+	if voting.MayHaveBeenMajority(len(unsound), len(voters)) {
 		return fmt.Errorf("the disks of %s are empty, damaged, old or without their anchors, so final blocks may be lost; %s",
 			strings.Join(unsound, " and "), recoverAdvice)
 	}

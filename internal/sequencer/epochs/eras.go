@@ -8,13 +8,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/book"
 )
 
-// The sequencers' disks may all go back, and settlement's log does not. So the sequencers keep three things there:
+// The sequencers' disks may all go back, and settlement's log does not. So the sequencers keep four things there:
 //
 //   - The counter of eras. If too few replicas are trusted, the winner takes a term of an era that was issued for the
 //     present incarnations of its voters. No lost disk can have used that term, so Raft tells any two histories apart.
 //   - The last override; see override.go.
 //   - The last entry with a decision that no statement shows, and the paused chains. Such a decision is made known only
 //     once settlement holds the entry, and from then on no log that lacks the entry is elected.
+//   - That the log is in use, before its first promise. Otherwise sequencers that have lost all would pass for new ones.
 
 // An Replica is what this package uses of raftlog.Replica.
 type Replica interface {
@@ -78,6 +79,9 @@ func (v *View) IssuedEra() (era protocol.Era, isIssued bool) {
 // Holds reports whether settlement is known to hold an entry of this log, or a later one.
 func (v *View) Holds(basis protocol.Basis) bool { return !v.known.Held.Basis.Before(basis) }
 
+// IsInUse reports whether settlement knows that this log may have promises. No leader serves before that.
+func (v *View) IsInUse() bool { return !v.basis.Before(v.log.FirstBasis()) }
+
 // Reached returns the latest era that this replica knows to be in use.
 func (v *View) Reached() protocol.Era { return max(v.known.Last, protocol.EraOf(v.replica.Term())) }
 
@@ -89,12 +93,16 @@ func (v *View) Request() *protocol.EraRequest {
 	}
 	basis := v.book.RefusalBasis()
 	mustHold := !v.Holds(basis) && !v.book.IsPartlyDecided() // The rest of those entries may pause or resume a chain.
-	if ticket == 0 && !mustHold {
+	// Once most voters are trusted, their anchors no longer count as lost, and a power cut needs no waiver.
+	beginsUse := !v.IsInUse() && v.replica.Leader() != "" && !v.replica.Trust().TooFewTrusted && v.known.Last >= v.log.Era
+	if ticket == 0 && !mustHold && !beginsUse {
 		return nil
 	}
 	request := &protocol.EraRequest{Reached: v.Reached(), Ticket: ticket}
 	if mustHold {
 		request.Held = protocol.Held{Basis: basis, Paused: v.pausedChains()}
+	} else if beginsUse {
+		request.Held = protocol.Held{Basis: v.log.FirstBasis(), Paused: v.known.Held.Paused}
 	}
 	return request
 }
@@ -116,3 +124,6 @@ func (v *View) IsPaused(chain int) bool {
 	}
 	return v.book.Paused(chain)
 }
+
+// FirstBasis returns a basis that the log reaches unless it is empty, and that is not after any of its entries.
+func (l Log) FirstBasis() protocol.Basis { return protocol.Basis{Term: l.Era.FirstTerm(), Index: 1} }

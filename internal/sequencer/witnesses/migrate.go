@@ -17,6 +17,14 @@ func (w *Guard) Remember(p anchor.Point) {
 	w.oldAnchor = protocol.HighestSequence{Sequence: promise.Sequence(p.Height), Basis: basis}
 }
 
+// excuseByOldAnchor lets the anchor of release 5 stand in for that of the log, which a voter lacks until it has been trusted
+// under release 6.
+func (w *Guard) excuseByOldAnchor(voter string, old *protocol.HighestSequence) {
+	if !w.isUpgraded() && (old.Sequence > 0 || old.Basis != protocol.Basis{}) {
+		w.excuse(voter)
+	}
+}
+
 // ForOldAnchor returns what the anchor of release 5 should hold now, or the zero Point if it needs no change.
 func (w *Guard) ForOldAnchor() (p anchor.Point) {
 	// Until the replica has caught up, its book may be of a history that the others gave up.

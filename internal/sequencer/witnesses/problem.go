@@ -2,7 +2,9 @@ package witnesses
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
@@ -15,7 +17,9 @@ const (
 	silentWitnessWarning    = "a node that may know a later promise does not answer, or cannot prove what it says"
 	silentPeerWarning       = "waits for a sequencer that may know a later promise; start it, or run keelhaul admin replace"
 	silentSettlementWarning = "waits for settlement, which has no leader or is out of reach; see what its members report"
-	missingVoterWarning     = "the best log has a voter that network.toml lacks; restore the newest disk or that entry, or use keelhaul admin override"
+	lostAnchorsWarning      = "%s have lost their anchors, so the last receipts may be lost; put back their disks and anchors, or use keelhaul admin " +
+		"override; if no data directory was lost or restored, run keelhaul admin waive %s"
+	missingVoterWarning = "the best log has a voter that network.toml lacks; restore the newest disk or that entry, or use keelhaul admin override"
 )
 
 func (w *Guard) warnOfProblem(now time.Time) {
@@ -56,6 +60,9 @@ func (w *Guard) Problem(now time.Time) string {
 	}
 	if len(verdict.Awaited) > 0 {
 		return silentWitnessWarning + "; " + verdict.Remedy()
+	}
+	if lost := w.unvouchedMajority(); lost != nil {
+		return fmt.Sprintf(lostAnchorsWarning, strings.Join(lost, " and "), strings.Join(lost, " "))
 	}
 	return ""
 }

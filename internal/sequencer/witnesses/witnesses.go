@@ -44,6 +44,7 @@ type Replica interface {
 // A Guard decides whether this replica may be elected after a restart of most sequencers, and whether it may go on
 // serving when a witness returns.
 type Guard struct {
+	name       string
 	replica    Replica
 	book       *book.View
 	eras       *epochs.View
@@ -60,6 +61,8 @@ type Guard struct {
 	askedAt time.Time
 	// emptyFor is the ticket of an election that began while this replica's log was that of a new network.
 	emptyFor uint64
+	// excusedFor holds, for a voter that has lost its anchor, the ticket of the election that may do without it.
+	excusedFor map[string]uint64
 	// vouchers holds each chain node's last voucher that no known key has made. Its maker may yet tell its key.
 	vouchers map[string]*protocol.Voucher
 	// checked has the nodes that are known to hold nothing of another history.
@@ -76,14 +79,15 @@ type Guard struct {
 
 // NewGuard returns the guard of a replica that has just started.
 func NewGuard(
-	replica Replica, book *book.View, eras *epochs.View, settlement *settle.View,
+	name string, replica Replica, book *book.View, eras *epochs.View, settlement *settle.View,
 	network *config.Network, era protocol.Era, keys *VoucherKeys, stopped *witness.Stop, topology func() *config.Topology,
 	sender protocol.Sender, peers func() []string, warn func(message string, args ...any),
 ) *Guard {
 	w := &Guard{
-		replica: replica, book: book, eras: eras, settlement: settlement, network: network, era: era,
+		name: name, replica: replica, book: book, eras: eras, settlement: settlement, network: network, era: era,
 		keys: keys, stopped: stopped, topology: topology, sender: sender, peers: peers, warn: warn,
 		vouchers: map[string]*protocol.Voucher{}, checked: map[string]bool{}, uncompared: map[string]protocol.Basis{},
+		excusedFor: map[string]uint64{},
 	}
 	w.hearing = witness.NewHearing(replica, w.nodes)
 	if stopped.IsSet {
@@ -134,14 +138,16 @@ func (w *Guard) Consult(now time.Time) raftlog.Advice {
 		w.emptyFor = w.hearing.Ticket()
 	}
 	w.believe("this node's anchor", w.oldAnchor.Sequence, w.oldAnchor.Basis)
+	w.excuseByOldAnchor(w.name, &w.oldAnchor)
 	w.hearing.Believe("settlement", w.eras.Basis())
 	verdict := w.judge()
 	era, isIssued := w.eras.IssuedEra()
-	if isIssued && trust.DelayedByDoubt && verdict.Agrees() { // Votes for a term of an earlier era must be given again.
+	isVouched := verdict.Agrees() && w.unvouchedMajority() == nil
+	if isIssued && trust.DelayedByDoubt && isVouched { // Votes for a term of an earlier era must be given again.
 		advice.Term = max(advice.Term, era.FirstTerm())
 	}
 	advice.Ticket, advice.Witnesses = w.hearing.Ticket(), verdict.Witnesses
-	advice.LogInDoubt = !verdict.Agrees() || !isIssued || w.replica.Term() < era.FirstTerm()
+	advice.LogInDoubt = !isVouched || !isIssued || w.replica.Term() < era.FirstTerm()
 	return advice
 }
 
@@ -172,13 +178,14 @@ func (w *Guard) AskUnchecked() {
 	}
 }
 
-// Waive lets the election that is under way do without some nodes of chains.
+// Waive lets the election that is under way do without some nodes of chains, and without the anchors of some sequencers.
 func (w *Guard) Waive(now time.Time, nodes ...string) waiver.Answer {
 	answer := waiver.Answer{HasLeader: w.replica.Leader() != "", Problem: w.Problem(now)}
 	if w.hearing.Ticket() != 0 {
-		answer.Awaited = w.judge().Awaited
+		answer.Awaited = append(w.judge().Awaited, w.unvouchedMajority()...)
 	}
 	for _, node := range nodes {
+		w.excuse(node)
 		if !slices.Contains(w.peers(), node) {
 			w.hearing.Waive(node)
 		}
@@ -240,7 +247,9 @@ func (w *Guard) hearPeer(peer string, answer *protocol.HighestSequence) {
 	w.checked[peer] = true // The log itself compares the peers' anchors.
 	if w.hearing.Ticket() != 0 {
 		w.believe(peer, answer.Sequence, answer.Basis)
-		w.noteAnswer(peer, answer)
+		if w.noteAnswer(peer, answer) {
+			w.excuseByOldAnchor(peer, answer)
+		}
 	}
 }
 

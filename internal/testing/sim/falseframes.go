@@ -37,6 +37,7 @@ func (c checkingCore) Receive(now time.Time, from string, message any) {
 		}
 		message = &intake.UncheckedSubmit{Submit: frame, Check: c.node.Check([][]byte{frame.Requests})}
 	}
+	c.node.waiveLostAnchors()
 	c.Sequencer.Receive(now, from, message)
 }
 

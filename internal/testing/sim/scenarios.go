@@ -93,6 +93,7 @@ func (w *world) loseAbruptly(survivors, lost []*sequencerNode) {
 	}
 	w.runFor(behind)
 	w.note("disaster: abrupt")
+	w.hasLostUnwitnessed = true
 	for _, s := range lost {
 		w.outage(s.node, chance(w.planRand, 50), between(w.planRand, 1, 300))
 		w.harm(s.node)

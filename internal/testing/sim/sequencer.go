@@ -61,6 +61,17 @@ func (s *sequencerNode) BeginLog(log epochs.Log) {
 	})
 }
 
+// waiveLostAnchors is the operator of a world without anchors, who lets every election do without them. It does so even if
+// disks were rolled back, as long as the witnesses must notice that.
+func (s *sequencerNode) waiveLostAnchors() {
+	isBeforeOverride := s.hasLostUnwitnessed && s.disk.log.Era == 0
+	if !s.hasAnchors && !isBeforeOverride && s.log.Leader() == "" {
+		for _, voter := range s.log.Voters() {
+			s.core.Waive(voter.Name)
+		}
+	}
+}
+
 // override is the operator's override, by way of the given sequencers. It returns once one of them is on the new log.
 func (w *world) override(reached ...*sequencerNode) {
 	var statuses []sequencer.AdminStatus

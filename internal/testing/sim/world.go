@@ -37,6 +37,8 @@ type world struct {
 	skipInterruptions bool
 	// hasAnchors gives the replicas anchors. Without them they are as after the loss of all, and never intact.
 	hasAnchors bool
+	// hasLostUnwitnessed says that most sequencers have lost their disks, at a moment when only they may have known a promise.
+	hasLostUnwitnessed bool
 	// planRand draws the network and the faults, and random draws everything else. A change to the system changes what
 	// the nodes send, but with two sources it leaves a seed's faults much as they were.
 	planRand, random *rand.Rand

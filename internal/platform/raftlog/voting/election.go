@@ -98,6 +98,15 @@ func MayHaveLostCommit(all []Participant) bool {
 	return slices.ContainsFunc(all, owesMore) && isMajority(all, func(p Participant) bool { return p.OwesMore || p.HasLostAnchor })
 }
 
+// MayHaveBeenMajority reports whether some of the voters may have committed an entry that no other has. If their disks are
+// unsound, not even a unanimous election is then sure to find that entry.
+//
+// Half of the voters may have been a majority of a shorter list, which only their disks had. One alone is not doubted, or
+// else two replicas could not get over the loss of one disk.
+func MayHaveBeenMajority(some, voters int) bool {
+	return some == voters || (some > 1 && 2*some >= voters)
+}
+
 // TooFewTrusted reports whether the trusted voters are no majority.
 func TooFewTrusted(all []Participant) bool {
 	return !isMajority(all, func(p Participant) bool { return p.Standing == Trusted })
