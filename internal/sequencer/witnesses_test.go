@@ -173,6 +173,19 @@ func TestSequencersThatHaveLostAnUndeliveredPromiseWithTheirAnchorsStayDown(t *t
 // Guarantees: G4, G35.
 func TestSequencersThatHaveLostTheFirstPromiseAndAllElseDoNotPassForNewOnes(t *testing.T) {
 	c := newCluster(t)
+	c.eras.Held = protocol.Held{}
+	c.replaceAllBut(nil)
+	c.loses = func(e envelope) bool {
+		if want, isWant := e.message.(*protocol.WantSettlementStatus); isWant && want.Eras != nil {
+			want.Eras.Held = protocol.Held{}
+		}
+		return false
+	}
+	if c.run(3 * time.Second); c.serves() {
+		t.Fatal("a new log serves before settlement knows that it is in use")
+	}
+	c.silence()
+	c.run(time.Second)
 	c.lastReceiptOfTwoMachines(0)
 	c.replaceAllBut(nil)
 	if c.run(10 * time.Second); c.serves() || !strings.Contains(c.problems(), "admin override") {
