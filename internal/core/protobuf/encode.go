@@ -2,87 +2,121 @@ package protobuf
 
 import (
 	"reflect"
+	"slices"
 	"unsafe"
 
 	"github.com/holiman/uint256"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
+// The encoder visits every field, and most are zero. So it reads them at the offsets that the layout has noted, which is
+// several times quicker than reflection.
+
 // append appends the fields of a struct, except those that are zero.
-func (l *layout) append(b []byte, message reflect.Value) []byte {
+func (l *layout) append(b []byte, message unsafe.Pointer) []byte {
 	for _, f := range l.fields {
-		v := message.Field(f.index)
+		at := unsafe.Add(message, f.offset)
 		switch {
 		case f.isList:
-			b = f.appendList(b, v)
+			b = f.appendList(b, at)
 		case f.kind.isNumber():
-			if n := f.varint(v); n != 0 {
+			if n := f.varint(at); n != 0 {
 				b = protowire.AppendVarint(protowire.AppendVarint(b, f.key), n)
 			}
-		case !f.isOmitted(v):
-			b = f.appendDelimited(b, v)
+		case !f.isOmitted(at):
+			b = f.appendDelimited(b, at)
 		}
 	}
 	return b
 }
 
-func (f *field) isOmitted(v reflect.Value) bool {
+func (f *field) isOmitted(at unsafe.Pointer) bool {
 	switch {
 	case f.isPointer:
-		return v.IsNil()
+		return *(*unsafe.Pointer)(at) == nil
 	case f.kind == messageKind:
 		return false
-	case f.kind == arrayKind || f.kind == uint256Kind:
-		return v.IsZero()
+	case f.kind == uint256Kind:
+		return (*uint256.Int)(at).IsZero()
+	case f.kind == arrayKind:
+		return !slices.ContainsFunc(f.bytes(at), func(b byte) bool { return b != 0 })
 	}
-	return v.Len() == 0
+	return len(f.bytes(at)) == 0
 }
 
-func (f *field) appendList(b []byte, list reflect.Value) []byte {
-	if !f.kind.isNumber() || list.Len() == 0 {
-		for i := range list.Len() {
-			b = f.appendDelimited(b, list.Index(i))
+// elementsOf returns the first element and the length of a slice of any type.
+func elementsOf(slice unsafe.Pointer) (first unsafe.Pointer, count int) {
+	header := *(*[]byte)(slice)
+	return unsafe.Pointer(unsafe.SliceData(header)), len(header)
+}
+
+func (f *field) appendList(b []byte, list unsafe.Pointer) []byte {
+	first, count := elementsOf(list)
+	if !f.kind.isNumber() || count == 0 {
+		for i := range uintptr(count) {
+			b = f.appendDelimited(b, unsafe.Add(first, i*f.size))
 		}
 		return b
 	}
 	b = append(protowire.AppendVarint(b, f.key), 0)
 	start := len(b)
-	for i := range list.Len() {
-		b = protowire.AppendVarint(b, f.varint(list.Index(i)))
+	for i := range uintptr(count) {
+		b = protowire.AppendVarint(b, f.varint(unsafe.Add(first, i*f.size)))
 	}
 	return insertLength(b, start)
 }
 
-func (f *field) varint(v reflect.Value) uint64 {
-	switch f.kind {
-	case boolKind:
-		return protowire.EncodeBool(v.Bool())
-	case signedKind:
-		return protowire.EncodeZigZag(v.Int())
+func (f *field) varint(at unsafe.Pointer) (n uint64) {
+	switch f.size {
+	case 1:
+		n = uint64(*(*uint8)(at))
+	case 2:
+		n = uint64(*(*uint16)(at))
+	case 4:
+		n = uint64(*(*uint32)(at))
+	default:
+		n = *(*uint64)(at)
 	}
-	return v.Uint()
+	if f.kind == signedKind {
+		unused := 64 - 8*f.size
+		return protowire.EncodeZigZag(int64(n<<unused) >> unused)
+	}
+	return n
+}
+
+// bytes returns the memory of a string, of an array, or of a slice of bytes or arrays.
+func (f *field) bytes(at unsafe.Pointer) []byte {
+	switch f.kind {
+	case stringKind:
+		text := *(*string)(at)
+		return unsafe.Slice(unsafe.StringData(text), len(text))
+	case arrayKind:
+		return unsafe.Slice((*byte)(at), f.arrayBytes)
+	case arraysKind:
+		first, count := elementsOf(at)
+		return unsafe.Slice((*byte)(first), count*f.arrayBytes)
+	}
+	return *(*[]byte)(at)
 }
 
 // appendDelimited appends the key, the length and the bytes of a value that is not a number.
-func (f *field) appendDelimited(b []byte, v reflect.Value) []byte {
+func (f *field) appendDelimited(b []byte, at unsafe.Pointer) []byte {
 	b = protowire.AppendVarint(b, f.key)
-	if f.isPointer && v.IsNil() { // A list has no gaps, so the reader gets a zero value.
-		return append(b, 0)
+	if f.isPointer {
+		if at = *(*unsafe.Pointer)(at); at == nil { // A list has no gaps, so the reader gets a zero value.
+			return append(b, 0)
+		}
 	}
-	switch v = reflect.Indirect(v); f.kind {
-	case stringKind:
-		return protowire.AppendString(b, v.String())
-	case arraysKind:
-		return protowire.AppendBytes(b, bytesOfArrays(v))
+	switch f.kind {
 	case uint256Kind:
-		n := v.Addr().Interface().(*uint256.Int)
+		n := (*uint256.Int)(at)
 		padded := n.Bytes32()
 		return protowire.AppendBytes(b, padded[len(padded)-n.ByteLen():])
 	case messageKind:
 		b = append(b, 0)
-		return insertLength(f.layout.append(b, v), len(b))
+		return insertLength(f.layout.append(b, at), len(b))
 	}
-	return protowire.AppendBytes(b, v.Bytes())
+	return protowire.AppendBytes(b, f.bytes(at))
 }
 
 // insertLength writes the length of b[start:] in front of it, where one byte has been left free.

@@ -44,6 +44,10 @@ type layout struct {
 type field struct {
 	name   string
 	index  int // in the struct
+	// offset is where the field begins in the struct. size is that of the field or, for a list, of one of its elements.
+	offset, size uintptr
+	// arrayBytes is the size of an arrayKind, or of each array in an arraysKind.
+	arrayBytes int
 	number protowire.Number
 	key    uint64 // the number and the wire type, as they are sent
 
@@ -113,6 +117,7 @@ func newField(declared reflect.StructField, outer []reflect.Type) (*field, error
 	if _, isValue := kindOf(t); !isValue && t.Kind() == reflect.Slice {
 		f.isList, t = true, t.Elem()
 	}
+	f.offset, f.size = declared.Offset, t.Size()
 	if t.Kind() == reflect.Pointer {
 		f.isPointer, t = true, t.Elem()
 	}
@@ -125,6 +130,10 @@ func newField(declared reflect.StructField, outer []reflect.Type) (*field, error
 		return nil, fmt.Errorf("only a pointer can be required, and it is a %v", declared.Type)
 	case f.kind == messageKind:
 		f.layout = newLayout(t, outer)
+	case f.kind == arrayKind:
+		f.arrayBytes = t.Len()
+	case f.kind == arraysKind:
+		f.arrayBytes = t.Elem().Len()
 	}
 	f.key = protowire.EncodeTag(f.number, protowire.BytesType)
 	if f.kind.isNumber() && !f.isList {

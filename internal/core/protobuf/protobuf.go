@@ -49,8 +49,8 @@ const (
 
 // Append appends the encoding of the struct that message points to.
 func Append(b []byte, message any) []byte {
-	v := reflect.ValueOf(message).Elem()
-	return layoutOf(v.Type()).append(b, v)
+	pointer := reflect.ValueOf(message)
+	return layoutOf(pointer.Elem().Type()).append(b, pointer.UnsafePointer())
 }
 
 // Encode returns the encoding of the struct that message points to.
