@@ -21,6 +21,7 @@ type traffic struct {
 	genesis                     *genesis.Genesis
 	accounts, perEntry, entryMs int
 	isDisorderly                bool // whether there are void legs, queries, and requests that wait for earlier nonces
+	isUneven                    bool // whether the first chain gets most legs, and a request seldom overspends
 
 	random   *rand.Rand
 	ms       uint64
@@ -100,6 +101,10 @@ func (t *traffic) status() *SettlementStatus {
 func (t *traffic) request() *protocol.Request {
 	chains := len(t.genesis.Chains)
 	chain := t.random.IntN(chains)
+	overspendEvery := uint64(500)
+	if t.isUneven {
+		chain, overspendEvery = chain*t.random.IntN(2), 300_000
+	}
 	sender, from := t.account(0.3)
 	if t.sent++; t.isDisorderly && t.sent%20 == 1 {
 		return &protocol.Request{Kind: protocol.KindBalance, Chain: uint8(chain), Sender: from}
@@ -107,7 +112,7 @@ func (t *traffic) request() *protocol.Request {
 	r := &protocol.Request{
 		MaxBlocksAhead: 3, TakesLess: true, MayWait: true, MayWaitForGap: t.isDisorderly, Client: 1 << 31,
 	}
-	if overspends := t.sent%500 == 0; overspends {
+	if overspends := t.sent%overspendEvery == 0; overspends {
 		r.Txs = append(r.Txs, t.transaction(chain, from, t.nonces[sender*chains+chain], new(uint256.Int).Lsh(t.genesis.InitialBalance, 1)))
 		return r
 	}
