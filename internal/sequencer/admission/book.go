@@ -33,7 +33,10 @@ type Book struct {
 	closing, draining ChainSet
 	// withNewLegs is the next result of TakeChainsWithNewLegs. No decision depends on it.
 	withNewLegs ChainSet
-	collateral  collateral
+	// unsummed has the chains that have got legs since takeUnsummed, and unsummedRuns is that method's buffer.
+	unsummed     ChainSet
+	unsummedRuns []legRun
+	collateral   collateral
 	// limits are derived from the genesis and Escrow.
 	limits budgetLimits
 
@@ -393,6 +396,7 @@ func (b *Book) admit(r *protocol.Request, id *common.Hash, first txRef, batch *B
 		if !exposed.Has(planned.chain) {
 			exposed.Add(planned.chain)
 			b.withNewLegs.Add(planned.chain)
+			b.unsummed.Add(planned.chain)
 			c.expose(block, &b.plan.exposure, p.Deadline)
 		}
 		if !b.plan.exposure.Large.IsZero() {

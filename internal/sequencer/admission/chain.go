@@ -29,8 +29,6 @@ type chain struct {
 	// blocks are the blocks that have open legs, in order.
 	blocks       []*block
 	recipientGas *recipientGas
-	// sumsCreditsFor counts down from entriesAfterQuestion. No decision depends on it.
-	sumsCreditsFor int
 	// arrivingTo sums Arriving by recipient. It is nil until a request needs it.
 	arrivingTo map[common.Address]uint256.Int
 }

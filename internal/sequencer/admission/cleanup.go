@@ -44,6 +44,9 @@ func (b *Book) FinishEntry() {
 	}
 	b.cleanupBudget = 0
 	began, isShared := b.Stopwatch.read(), b.shared != nil
+	if !isShared {
+		applyRuns(b.takeUnsummed(), (*legRun).addCredits)
+	}
 	applyRuns(b.runs, func(run *legRun) {
 		if b.closeRun(run); !isShared {
 			run.updateAccounts()

@@ -115,13 +115,7 @@ func (b *Book) shareAccounts(lookups *senderLookups, steps int) {
 
 // shareSums starts the sums' goroutine.
 func (b *Book) shareSums() {
-	runs, unsummed := b.runs, []legRun(nil)
-	for _, c := range b.chains {
-		if c.sumsCreditsFor > 0 {
-			c.sumsCreditsFor--
-			unsummed = slices.AppendSeq(unsummed, c.takeUnsummed)
-		}
-	}
+	runs, unsummed := b.runs, b.takeUnsummed()
 	b.shared.sums.run = func() {
 		applyRuns(unsummed, (*legRun).addCredits)
 		applyRuns(runs, (*legRun).updateSums)

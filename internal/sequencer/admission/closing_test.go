@@ -57,3 +57,24 @@ func TestABookThatSharesItsWorkDecidesAsOneGoroutineDoes(t *testing.T) {
 		t.Errorf("the decisions and accounts hash to %s, want %s", got, want)
 	}
 }
+
+// A request that found the open legs of a busy chain unsummed would hold up every replica.
+func TestEachEntrySumsItsOwnCredits(t *testing.T) {
+	for _, perEntry := range []int{10, 2 * leastLegsToShare} {
+		load := newTraffic(5000, perEntry, 1)
+		book := New(load.genesis)
+		entry, err := DecodeEntry(load.next())
+		if err != nil {
+			t.Fatal(err)
+		}
+		book.Apply(checkpoint.EntryID{Index: 1, Term: 1}, entry, load.note)
+		if load.promised == 0 {
+			t.Fatal("no request got a promise")
+		}
+		for _, c := range book.chains {
+			for run := range c.takeUnsummed {
+				t.Errorf("of %d requests, %d legs on %s are left for a later one to sum", perEntry, len(run.legs), c.Name)
+			}
+		}
+	}
+}

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
@@ -8,11 +10,11 @@ import (
 )
 
 // The book has promised every credit itself, so it can tell funds that are not final yet from funds that are missing.
-// Few requests need to know. So the open legs are summed by recipient only when one does, and each leg at most once.
+// Few requests need to know, so the decisions leave the sums by recipient to each entry's cleanup. Left until a request
+// asked, those of a busy chain would hold up every replica for tens of milliseconds.
 
 // openCredits returns the sum of the values that the open legs pay to an address.
 func (c *chain) openCredits(address *common.Address) uint256.Int {
-	c.sumsCreditsFor = entriesAfterQuestion
 	for run := range c.takeUnsummed {
 		run.addCredits()
 	}
@@ -20,9 +22,16 @@ func (c *chain) openCredits(address *common.Address) uint256.Int {
 	return sum
 }
 
-// entriesAfterQuestion is for how many large entries after a question the sums' goroutine keeps a chain's credits up to
-// date, so that the next question finds little left to sum.
-const entriesAfterQuestion = 1000
+// takeUnsummed returns the runs that the caller must pass to addCredits, for all chains that have got legs.
+func (b *Book) takeUnsummed() []legRun {
+	clear(b.unsummedRuns)
+	b.unsummedRuns = b.unsummedRuns[:0]
+	for index := range b.unsummed.All {
+		b.unsummedRuns = slices.AppendSeq(b.unsummedRuns, b.chains[index].takeUnsummed)
+	}
+	b.unsummed = ChainSet{}
+	return b.unsummedRuns
+}
 
 // takeUnsummed yields the open legs that credits lacks. The caller must pass them all to addCredits.
 func (c *chain) takeUnsummed(yield func(legRun) bool) {

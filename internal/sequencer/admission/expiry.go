@@ -61,7 +61,7 @@ func (b *Book) hasExpired(r *protocol.Request) bool {
 // HasExpiryIn reports whether an entry may admit a request whose expiry some clock has reached while the leader's went from
 // fromMs to toMs. leads are those of the entry that gives it its block windows.
 func (b *Book) HasExpiryIn(e *Entry, fromMs, toMs uint64, leads ...ClockLead) bool {
-	expiries := b.parsed(e).expiries
+	expiries := b.parsed(e).sortedExpiries()
 	isReached := func(lead ClockLead) bool {
 		isIn := func(ms uint64) bool { return max(fromMs+lead.Ms, 1) <= ms && ms < toMs+lead.Ms }
 		if i, _ := slices.BinarySearch(expiries, fromMs+lead.Ms); i < len(expiries) && isIn(expiries[i]) {

@@ -15,7 +15,8 @@ import (
 // A parsedEntry holds the requests of an entry's frames, which point into the entry.
 type parsedEntry struct {
 	frames   []parsedFrame
-	expiries []uint64 // ExpiresAtMs and ExpiryAtLeaderMs of the requests that expire, in ascending order
+	expiries []uint64 // ExpiresAtMs and ExpiryAtLeaderMs of the requests that expire
+	isSorted bool     // whether expiries is
 
 	// The frames' requests and transactions lie side by side, in the order in which the book reads them.
 	requests []protocol.Request
@@ -80,8 +81,17 @@ func (b *Book) parse(frames [][]byte) *parsedEntry {
 		}
 		p.frames = append(p.frames, parsedFrame{p.requests[first:], in.Err != nil})
 	}
-	slices.Sort(p.expiries)
+	p.isSorted = false
 	return p
+}
+
+// sortedExpiries returns expiries in ascending order. Only an entry whose commit is slow needs them.
+func (p *parsedEntry) sortedExpiries() []uint64 {
+	if !p.isSorted {
+		slices.Sort(p.expiries)
+		p.isSorted = true
+	}
+	return p.expiries
 }
 
 // add appends a copy of a request.
