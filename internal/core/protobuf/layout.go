@@ -42,14 +42,14 @@ type layout struct {
 
 // A field is a value, a pointer to one, or a list of either.
 type field struct {
-	name   string
-	index  int // in the struct
+	name  string
+	index int // in the struct
 	// offset is where the field begins in the struct. size is that of the field or, for a list, of one of its elements.
 	offset, size uintptr
 	// arrayBytes is the size of an arrayKind, or of each array in an arraysKind.
 	arrayBytes int
-	number protowire.Number
-	key    uint64 // the number and the wire type, as they are sent
+	number     protowire.Number
+	key        uint64 // the number and the wire type, as they are sent
 
 	kind       kind
 	layout     *layout // of a messageKind

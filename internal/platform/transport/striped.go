@@ -42,8 +42,8 @@ type stripedConn struct {
 
 	// writing is the index of the stripe that must carry the next segment, as the last header announced.
 	writing int
-	// segment is the buffer in which Write assembles a segment.
-	segment []byte
+	// firstRecord is the buffer in which Write joins a segment's header to the start of its data.
+	firstRecord []byte
 	// unsentUpperBound is at least the number of bytes that stripe 0 has yet to send. While it is small, chooseStripe
 	// needs no system call.
 	unsentUpperBound int
@@ -57,12 +57,13 @@ type stripe struct {
 
 func (s stripe) socket() *socket { return s.conn.NetConn().(*socket) }
 
-// write encrypts p and flushes it to the socket.
-func (s stripe) write(p []byte) error {
+// write encrypts the parts, and flushes them to the socket together.
+func (s stripe) write(parts ...[]byte) error {
 	s.socket().collect()
-	_, err := s.conn.Write(p)
-	if err != nil {
-		return err
+	for _, part := range parts {
+		if _, err := s.conn.Write(part); err != nil {
+			return err
+		}
 	}
 	return s.socket().flush()
 }
@@ -88,9 +89,10 @@ func (c *stripedConn) Write(p []byte) (n int, err error) {
 	for n < len(p) {
 		size := min(len(p)-n, segmentBytes)
 		next := c.chooseStripe()
-		c.segment = append(c.segment[:0], byte(next), byte(size), byte(size>>8), byte(size>>16))
-		c.segment = append(c.segment, p[n:n+size]...)
-		if err := c.stripes[c.writing].write(c.segment); err != nil {
+		data, joined := p[n:n+size], min(size, recordBytes-segmentHeaderBytes)
+		c.firstRecord = append(c.firstRecord[:0], byte(next), byte(size), byte(size>>8), byte(size>>16))
+		c.firstRecord = append(c.firstRecord, data[:joined]...)
+		if err := c.stripes[c.writing].write(c.firstRecord, data[joined:]); err != nil {
 			return n, err
 		}
 		c.unsentUpperBound += size
