@@ -78,6 +78,19 @@ func TestAPublicNetworkNeitherMakesNorLosesEther(t *testing.T) {
 	equal(t, "Quay's ether and its surety", sum.Add(sum, gift.Value()).String(), ether(130).String())
 	succeeds(t, "payout", "--chain", "skerry", "--amount", "120", "--key", key, "--url", g.url, "--wait")
 	equal(t, "what Alice has paid out", onSkerry(), ether(120).String())
+
+	withdraw := func(args ...string) []string {
+		return append([]string{"withdraw", "--chain", "skerry", "--key", key, "--url", g.url}, args...)
+	}
+	before := inLedger(alice.address)
+	fails(t, "can withdraw only 120", withdraw("121")...)
+	fails(t, "insufficient_funds", withdraw("120")...) // The fee comes on top.
+	succeeds(t, withdraw("7")...)
+	succeeds(t, withdraw("7", "--nonce", "0", "--wait")...)
+	succeeds(t, withdraw("7", "--nonce", "0", "--json")...)
+	fails(t, "this withdrawal was not made", withdraw("8", "--nonce", "0")...)
+	succeeds(t, withdraw("1", "--wait")...)
+	equal(t, "what Alice has withdrawn", new(big.Int).Sub(inLedger(alice.address), before).String(), ether(8).String())
 }
 
 // Quay leaves after the last backup, and Alice pays a part of her balance there out to Ferrow. Then the record is lost. Ferrow's

@@ -109,4 +109,4 @@ outlived their windows, which a third of them now can. And it counts ether, but 
 `--misplace-ether`. `release5.go`, in the packages `transit` and `rules`, keeps what older successors need to replay. The code is about as
 long as before.
 
-Users' own exits fit in later: a deposit already has its own data and block, and one without a purpose goes to its payer's balance.
+[Users' own withdrawals](withdrawals.md) came later.

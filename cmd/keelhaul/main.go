@@ -37,7 +37,8 @@ type cli struct {
 	Lookup    lookupCmd    `cmd:"" group:"Use it" help:"Find a transaction's promise by its hash, and show how far it has come."`
 	Statement statementCmd `cmd:"" group:"Use it" help:"List an address's promises, verdicts, penalties and payouts."`
 
-	Payout payoutCmd `cmd:"" group:"Use it" help:"Turn paid penalties into a balance on a chain."`
+	Payout   payoutCmd       `cmd:"" group:"Use it" help:"Turn a balance in the ledger, such as paid penalties, into one on a chain."`
+	Withdraw userWithdrawCmd `cmd:"" group:"Use it" help:"Take ether off a chain, to its owner's balance in the ledger."`
 
 	Init       initCmd    `cmd:"" group:"Run it on any hosts" help:"Create the configuration and keys of a network."`
 	Pack       packCmd    `cmd:"" group:"Run it on any hosts" help:"Write the tar file that installs one host's nodes, with their keys and no others."`

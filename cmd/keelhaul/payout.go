@@ -15,7 +15,7 @@ import (
 )
 
 type payoutCmd struct {
-	Key string `required:"" env:"KEELHAUL_PRIVATE_KEY" placeholder:"HEX" help:"The private key of the address to which the penalties were paid."`
+	Key string `required:"" env:"KEELHAUL_PRIVATE_KEY" placeholder:"HEX" help:"The private key of the address that has the balance in the ledger."`
 	payoutFlags
 	nodeFlags
 }

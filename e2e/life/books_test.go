@@ -110,8 +110,13 @@ func (l *life) pay(from user, to common.Address, wei *big.Int) {
 		}))
 		l.nonces[sender]++
 		l.move(sender, account{name, to}, wei)
-		l.bookFee(sender, chain)
+		l.bookFee(sender, chain, params.TxGas)
 	}
+	l.promise(txs)
+}
+
+func (l *life) promise(txs []*types.Transaction) {
+	l.t.Helper()
 	l.try("a bundle is promised", func(ctx context.Context) error {
 		receipt, err := l.client.Promise(ctx, txs, client.Options{})
 		if err == nil {
@@ -123,8 +128,8 @@ func (l *life) pay(from user, to common.Address, wei *big.Int) {
 
 // bookFee gives the operator a transfer's fee. An EVM chain burns its base fee, and pays as much of its vault's
 // gain as has two halves of whole gwei.
-func (l *life) bookFee(sender account, chain client.Chain) {
-	fee, operator := big.NewInt(int64(params.TxGas*params.GWei)), account{chain.Name, l.operator}
+func (l *life) bookFee(sender account, chain client.Chain, gas uint64) {
+	fee, operator := big.NewInt(int64(gas*params.GWei)), account{chain.Name, l.operator}
 	if !chain.EVM {
 		l.move(sender, operator, fee)
 		return
@@ -133,8 +138,38 @@ func (l *life) bookFee(sender account, chain client.Chain) {
 	const unit = 2 * params.GWei
 	paidBefore := l.balance(vault).Int64() / unit
 	l.add(sender, fee.Neg(fee))
-	l.add(vault, big.NewInt(int64(params.TxGas*(params.GWei-genesis.EVMBaseFee))))
+	l.add(vault, big.NewInt(int64(gas*(params.GWei-genesis.EVMBaseFee))))
 	l.add(operator, big.NewInt((l.balance(vault).Int64()/unit-paidBefore)*unit))
+}
+
+// withdraw has Alice take ether off every chain in one bundle. The result waits until the ledger has it.
+func (l *life) withdraw() (wait func()) {
+	l.t.Helper()
+	const gas = 21_320
+	var txs []*types.Transaction
+	var withdrawals []client.Withdrawal
+	for _, name := range l.chains {
+		chain, _ := l.client.Network().Chain(name)
+		sender, id, price, wei := account{name, alice.address}, new(big.Int).SetUint64(chain.ChainID), big.NewInt(params.GWei), big.NewInt(12_345)
+		txs = append(txs, types.MustSignNewTx(alice.key, types.LatestSignerForChainID(id), &types.DynamicFeeTx{
+			ChainID: id, Nonce: l.nonces[sender], To: &promise.DepositVault, Value: wei, Data: []byte(promise.WithdrawalData),
+			Gas: gas, GasTipCap: price, GasFeeCap: price,
+		}))
+		withdrawals = append(withdrawals, client.Withdrawal{Chain: name, Account: alice.address, Nonce: l.nonces[sender], Amount: wei})
+		l.nonces[sender]++
+		l.move(sender, account{name, promise.DepositVault}, wei)
+		l.add(account{ledger, alice.address}, wei)
+		l.bookFee(sender, chain, gas)
+	}
+	l.promise(txs)
+	return func() {
+		for _, w := range withdrawals {
+			l.try("a withdrawal is credited", func(ctx context.Context) error {
+				_, err := l.client.WaitForWithdrawal(ctx, w)
+				return err
+			})
+		}
+	}
 }
 
 // payOut moves an amount of a user's ether from the ledger to each of the chains, and waits until it can be spent.

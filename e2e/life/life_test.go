@@ -60,6 +60,7 @@ func TestLife(t *testing.T) {
 		{"the upgrade", l.upgrade},
 		{"another penalty", l.claimPenalty},
 		{"payouts", l.payOutEverywhere},
+		{"withdrawals", func() { l.withdraw()() }},
 		{"another rotated key", l.rotateKey},
 		{"pruning", l.awaitPruning},
 		{"a member and a sequencer that move after pruning", func() { l.moveNode("settlement-2"); l.moveNode("sequencer-2") }},

@@ -58,7 +58,9 @@ func (l *life) removeChain(name string) {
 	l.chains = slices.DeleteFunc(l.chains, func(chain string) bool { return chain == name })
 	for a, wei := range l.balances {
 		if a.place == name {
-			l.add(account{ledger, a.address}, wei)
+			if a.address != genesis.DepositVault { // The ledger has that ether already.
+				l.add(account{ledger, a.address}, wei)
+			}
 			delete(l.balances, a)
 		}
 	}
@@ -136,7 +138,9 @@ func (l *life) awaitPruning() {
 
 // loseEachHost treats the nodes as three hosts. One crashes, one hangs and one loses its disks, while the users trade on.
 func (l *life) loseEachHost() {
+	waitForWithdrawals := l.withdraw()
 	l.Kill("gateway-2", "sequencer-1", "settlement-1", "ferrow.standby", "quay", "quay.engine")
+	waitForWithdrawals()
 	l.tradeToVerdict()
 	l.Start()
 	l.audit()
@@ -217,9 +221,12 @@ func (l *life) losePages() {
 	l.payOutEverywhere()
 }
 
-// succeed goes on from a backup and the chains' disks. Only those know of the last trade.
+// succeed goes on from a backup and the chains' disks. Only those know of the last trade and withdrawals.
 func (l *life) succeed() {
 	l.backUpWithBooks()
+	if l.Binary == harness.Binary {
+		l.withdraw()()
+	}
 	l.trade()
 	l.audit()
 	var disks []string

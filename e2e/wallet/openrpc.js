@@ -119,6 +119,9 @@ async function signPayout(nonce) {
 await call('keelhaul_payout', await signPayout('0x0'), true)
 await call('keelhaul_getPayouts', account.address)
 await call('keelhaul_getPayouts', account.address, '0x0')
+const withdrawer = privateKeyToAccount(generatePrivateKey())
+await keelhaul.waitForWithdrawal({ withdrawal: await keelhaul.withdraw({ account: withdrawer, chain: chains[0].name, amount: 1n }) })
+await call('keelhaul_getWithdrawals', chains[0].chainId, withdrawer.address, '0x0')
 used.set('keelhaul_payout', [await signPayout('0x1'), false, '0x7']) // The first would be refused as a replay.
 
 // An honest operator gives no split to report.

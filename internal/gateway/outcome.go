@@ -171,7 +171,7 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 		return o.Refusal.Because("txs[%d] is bound to other legs or terms", o.Leg)
 	case refusal.Unsupported:
 		return o.Refusal.Saying("the ether of txs[%d] would be lost, because nobody can spend from its recipient; only keelhaul "+
-			"collateral deposit can send to the deposit vault, %s", o.Leg, payments.DepositVault)
+			"withdraw and keelhaul collateral deposit can send to the deposit vault, %s", o.Leg, payments.DepositVault)
 	case refusal.PenaltyTooLow:
 		if bought := o.Amount; bought != nil && bought.Lt(r.genesis.MaxPenalty) {
 			return o.Refusal.Because("the penalty is %d times the fees, which makes %s wei",

@@ -18,7 +18,7 @@ import (
 // gateway first finds out whether the payout is new, and if so lets the members accept a repeat. A tag keeps them from
 // taking another call's equal payout for that.
 func mountPayouts(methods jsonrpc.Methods, oracles, settlement relay) {
-	oracles.mountReads(methods, "keelhaul_getPayouts")
+	oracles.mountReads(methods, "keelhaul_getPayouts", "keelhaul_getWithdrawals")
 	const name = "keelhaul_payout"
 	methods[name] = func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		var order promise.Payout

@@ -101,21 +101,26 @@ func (p *Plan) survivorOf(chain int) (*transit.Survivor, error) {
 		return nil, err
 	}
 	transfers, err := remains.TransfersAfter(shared)
-	return &transit.Survivor{
-		Head: remains.Head(), Proven: remains.LastProven(), Headers: headers, Account: remains.Account,
-		Transfers: p.depositsOf(transfers), Carried: p.depositsOf(p.carried[chain].Transfers),
-	}, err
+	s := &transit.Survivor{Head: remains.Head(), Proven: remains.LastProven(), Headers: headers, Account: remains.Account}
+	s.Transfers, s.Withdrawals = p.depositsOf(chain, transfers)
+	s.Carried, s.CarriedWithdrawals = p.depositsOf(chain, p.carried[chain].Transfers)
+	return s, err
 }
 
-func (p *Plan) depositsOf(transfers []salvage.Transfer) (deposits []transit.Transfer) {
+// depositsOf tells a chain's deposits from its users' withdrawals.
+func (p *Plan) depositsOf(chain int, transfers []salvage.Transfer) (deposits []transit.Transfer, withdrawals []transit.Deposit) {
 	for _, t := range transfers {
 		d := transit.Transfer{Deposit: transit.Deposit{TxHash: t.Hash, From: t.From, Nonce: t.Nonce, Amount: t.Value, Block: t.Block}}
+		if p.record.state.IsWithdrawal(chain, &t.Tx) {
+			withdrawals = append(withdrawals, d.Deposit)
+			continue
+		}
 		if p.record.state.Release() >= genesis.Release4 { // Before, anyone could send one, and a surety of 1 wei would close a chain.
 			d.Purpose = transit.Purpose(t.Data())
 		}
 		deposits = append(deposits, d)
 	}
-	return deposits
+	return deposits, withdrawals
 }
 
 // noteEther says what becomes of a chain's ether.
@@ -128,7 +133,7 @@ func (p *Plan) noteEther(chain int, o transit.Outcome) error {
 		p.term("has %s credit %d undone payouts again", name, o.Repeated)
 	}
 	if !o.TakenBack.IsZero() {
-		p.term("takes back %s wei of undone deposits, which their payers have on %s again", o.TakenBack.Dec(), name)
+		p.term("takes back %s wei of undone deposits and withdrawals, which their payers have on %s again", o.TakenBack.Dec(), name)
 	}
 	if !o.Stray.IsZero() {
 		p.term("keeps %s wei that no known deposit has brought in the vault of %s, for keelhaul collateral refund", o.Stray.Dec(), name)

@@ -33,12 +33,12 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-var histories = flag.Uint64("histories", 100, "how many histories, of three recoveries each, the test of random recoveries plays")
+var histories = flag.Uint64("histories", 200, "how many histories, of three recoveries each, the test of random recoveries plays")
 
 // The judge reckons from the events alone what each owner must have, wherever that ether is. It compares that with the ledger and
 // the chains after every settlement block, and after every recovery.
 //   - A recovery keeps what each owner had at the newest cashbook, but for the transactions that it undoes or adds.
-//   - If an undone deposit was spent, its payer keeps the ether, and the operator pays. Nobody else ever pays.
+//   - If an undone deposit or withdrawal was spent, its payer keeps the ether, and the operator pays. Nobody else ever pays.
 //   - A deposit that neither a cashbook nor a surviving block names stays in the vault, for a refund to its payer.
 //   - No cashbook and no final block is lost that an undamaged disk has.
 //   - A promise is paid once. A successor pays each whose leg its chain lacks, and no other unless no disk could tell.
@@ -61,12 +61,13 @@ func TestEveryWeiKeepsItsOwnerThroughRandomRecoveries(t *testing.T) {
 		}
 	})
 	t.Log(counts.counts)
-	if counts.counts["histories"] < 100 { // Only some seeds were asked for.
+	if counts.counts["histories"] < 200 { // Only some seeds were asked for.
 		return
 	}
 	for _, event := range []string{
 		"cashbooks beyond the record", "chains that went back", "spent deposits", "debts", "removals", "lost removals",
 		"carried deposits", "withheld pages", "damaged pages", "damaged chains", "pruned chains", "forged payouts",
+		"withdrawals", "undone withdrawals", "spent withdrawals", "withdrawals that only a chain knew", "carried withdrawals",
 	} {
 		if counts.counts[event] == 0 {
 			t.Errorf("the histories have no %s", event)
@@ -163,6 +164,12 @@ func (e *economy) reckon(before *moment, surety int64, verdicts *record.BlockVer
 			if slices.Contains(unnamedDeposits(e.Transit.Chains[chain], final), b) {
 				e.t.Fatalf("the deposit in block %d of chain %d has not landed", b.number(), chain)
 			}
+			if p := b.payment; p != nil && p.isWithdrawal {
+				e.counts.add("withdrawals")
+				if w := withdrawalsOf(e.Transit.Chains[chain])[p.hash]; w.Amount.IsZero() || w.PromiseBy != 0 {
+					e.t.Fatalf("the promised withdrawal in block %d of chain %d is %+v", b.number(), chain, w)
+				}
+			}
 			if p := b.payment; p != nil && p.isDeposit() && p.from == team {
 				surety += p.wei
 			}
@@ -230,8 +237,13 @@ func (e *economy) checkOwners() {
 			has[b.payment.from] += b.payment.wei
 			unnamed += b.payment.wei
 		}
-		has[alice] += weiOf(c.Stray) - unnamed
-		supply := weiOf(c.Stray)
+		inVault, _ := uncredited(c, e.final[chain])
+		for owner, wei := range inVault {
+			has[owner] += wei
+			unnamed += wei
+		}
+		supply := weiOf(c.Stray) + weiOf(c.Book.Withdrawals.WaitingSum())
+		has[alice] += supply - unnamed
 		for _, owner := range owners {
 			if e.final[chain].balances[owner] < 0 {
 				e.t.Fatalf("at block %d, owner %d has spent more than it had on chain %d", e.Height, slices.Index(owners, owner), chain)
@@ -308,6 +320,7 @@ func (w *wreck) continueFrom(p *Plan, booked *moment) {
 	successor := rules.NewState(p.next.Genesis)
 	// teamCanRepay is what the team has in the ledger's hands, less the deposits that it has on the chains again.
 	teamCanRepay := weiOf(state.Transit.Chains[teamChain].Surety.Amount) + weiOf(state.Ledger.Balance(team))
+	undone := purse{} // what the undone withdrawals had credited
 	for chain, final := range booked.final {
 		w.counts.addIf(w.hasLeft[chain] && !booked.hasLeft[chain], "lost removals")
 		head := w.headOf(chain, p.chains[chain])
@@ -324,13 +337,23 @@ func (w *wreck) continueFrom(p *Plan, booked *moment) {
 				w.t.Fatalf("the deposit in block %d of chain %d counts for nobody", b.number(), chain)
 			}
 		}
+		w.judgeWithdrawals(before, after, head, undone)
 		if chain == evmChain { // Alice keeps a refund whose stray ether she has on the chain again.
-			refunded := strayOf(final) - weiOf(before.Stray)
+			inVault, _ := uncredited(before, final)
+			refunded := strayOf(final) + inVault.sum() - weiOf(before.Stray) - weiOf(before.Book.Withdrawals.WaitingSum())
 			w.owned.move(operator, alice, max(0, refunded-strayOf(head)))
 		}
 		w.final[chain], w.next[chain] = head, w.carried(p.carried[chain], head)
 	}
-	w.owned.move(operator, team, max(0, -teamCanRepay))
+	for _, owner := range owners {
+		// A deposit that only its chain knew may have repaid a debt to the owner.
+		canRepay := weiOf(state.Ledger.Balance(owner)) + owedTo(owner, state.Ledger) - owedTo(owner, successor.Ledger)
+		if owner == team { // Its surety repays only its deposits.
+			canRepay = min(canRepay, teamCanRepay)
+		}
+		w.owned.move(operator, owner, max(0, undone[owner]-canRepay))
+		w.counts.addIf(undone[owner] > max(0, canRepay), "spent withdrawals")
+	}
 	w.counts.addIf(teamCanRepay < 0, "spent deposits")
 	for _, r := range w.receipts {
 		leg := r.Promise.Legs[0]
@@ -386,6 +409,7 @@ func (w *wreck) carried(open salvage.OpenLegs, head *sealed) (next []*payment) {
 		w.must(errors.Join(errOfRead, err))
 		p := w.signed[r.Run.Legs[0].Hash]
 		w.counts.addIf(p.isDeposit(), "carried deposits")
+		w.counts.addIf(p.isWithdrawal, "carried withdrawals")
 		next[r.Start.Block-head.number()-1] = p
 	}
 	return next
@@ -417,6 +441,67 @@ func strayOf(last *sealed) (wei int64) {
 	for _, b := range last.after(0) {
 		if p := b.payment; p != nil && p.isStray {
 			wei += p.wei
+		}
+	}
+	return wei
+}
+
+// withdrawalsOf returns the withdrawals that the ledger lists for a chain, by hash.
+func withdrawalsOf(c *transit.Chain) map[common.Hash]transit.Withdrawal {
+	all := map[common.Hash]transit.Withdrawal{}
+	for _, w := range slices.Concat(c.Book.Withdrawals.Waiting, c.Book.Withdrawals.Logs[0], c.Book.Withdrawals.Logs[1]) {
+		all[w.TxHash] = w
+	}
+	return all
+}
+
+// uncredited returns what the withdrawals up to last have left in the vault, and whether any of that is stray.
+func uncredited(c *transit.Chain, last *sealed) (inVault purse, isHeld bool) {
+	inVault, listed := purse{}, withdrawalsOf(c)
+	for _, b := range last.after(0) {
+		if p := b.payment; p != nil && p.isWithdrawal {
+			inVault[p.from] += p.wei - weiOf(listed[p.hash].Credited)
+		}
+	}
+	return inVault, inVault.sum() > weiOf(c.Book.Withdrawals.WaitingSum())
+}
+
+func (p purse) sum() (wei int64) {
+	for _, part := range p {
+		wei += part
+	}
+	return wei
+}
+
+// judgeWithdrawals checks that a successor lists the withdrawals up to a chain's head, as far as their blocks have survived, and no
+// others. It adds to undone what the others had credited.
+func (w *wreck) judgeWithdrawals(before, after *transit.Chain, head *sealed, undone purse) {
+	old, kept := withdrawalsOf(before), withdrawalsOf(after)
+	for hash, lost := range old {
+		if _, isKept := kept[hash]; !isKept {
+			w.counts.add("undone withdrawals")
+			undone[lost.From] += weiOf(lost.Credited)
+		}
+	}
+	for _, b := range head.after(0) {
+		if p := b.payment; p != nil && p.isWithdrawal {
+			_, wasListed := old[p.hash]
+			_, isListed := kept[p.hash]
+			w.counts.addIf(isListed && !wasListed, "withdrawals that only a chain knew")
+			if delete(kept, p.hash); !isListed && b.number() > w.past[0].final[w.Config.ChainByID(b.Header.ChainID)].number() && w.hasAllFrom(b.number(), head) {
+				w.t.Fatalf("the withdrawal in block %d of chain %d counts for nobody", b.number(), b.Header.ChainID)
+			}
+		}
+	}
+	if len(kept) > 0 {
+		w.t.Fatalf("the successor lists %+v, which its chain lacks", kept)
+	}
+}
+
+func owedTo(owner common.Address, l *ledger.Ledger) (wei int64) {
+	for _, debt := range l.Debts {
+		if debt.Beneficiary == owner {
+			wei += weiOf(debt.Amount)
 		}
 	}
 	return wei

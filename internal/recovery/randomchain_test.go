@@ -47,6 +47,8 @@ type payment struct {
 	hash     common.Hash
 	// isStray says that it calls a contract, which passes the ether on to the deposit vault.
 	isStray bool
+	// isWithdrawal says that it takes the ether to its sender's balance in the ledger.
+	isWithdrawal bool
 }
 
 var contract = common.Address{0xc0}
@@ -55,13 +57,15 @@ func newPayment(key *ecdsa.PrivateKey, chainID, nonce, gas uint64, to common.Add
 	tx := types.MustSignNewTx(key, types.NewEIP155Signer(new(big.Int).SetUint64(chainID)),
 		&types.LegacyTx{Nonce: nonce, Gas: gas, GasPrice: new(big.Int), To: &to, Value: big.NewInt(wei), Data: []byte(data)})
 	p := &payment{from: crypto.PubkeyToAddress(key.PublicKey), to: to, nonce: nonce, wei: wei, raw: record.Encode(tx), hash: tx.Hash()}
-	if to == contract {
+	if p.isWithdrawal = data == promise.WithdrawalData; to == contract {
 		p.to, p.isStray = payments.DepositVault, true
 	}
 	return p
 }
 
-func (p *payment) isDeposit() bool { return p.to == payments.DepositVault && !p.isStray }
+func (p *payment) isDeposit() bool {
+	return p.to == payments.DepositVault && !p.isStray && !p.isWithdrawal
+}
 
 // A sealed block never changes. The blocks of a chain form a tree, since a node can lose one and seal another.
 type sealed struct {
@@ -136,7 +140,11 @@ func (t *blockTree) seal(parent *sealed, p *payment, payouts []promise.Payout) *
 	h := &b.Header
 	*h = protocol.Header{ChainID: c.ChainID, Number: parent.number() + 1, ParentHash: parent.hash}
 	h.SetParameters(c)
-	h.Payments = payments.Decode(parent.Header.Payments).Next(c, uint256.Int{}, payouts).Encode()
+	paid := payments.Decode(parent.Header.Payments).Next(c, uint256.Int{}, payouts)
+	if p != nil && p.isWithdrawal && !c.IsEVM() {
+		paid.Withdrawals = [][]byte{p.raw}
+	}
+	h.Payments = paid.Encode()
 	transfer := func(from, to common.Address, debit, value int64) {
 		b.transfers = append(b.transfers, accounts.Payment{From: &from, To: &to, Debit: [2]uint64{uint64(debit)}, Value: [2]uint64{uint64(value)}})
 		b.balances[from] -= debit

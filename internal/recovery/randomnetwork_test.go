@@ -213,7 +213,7 @@ func (e *economy) playNode(n *chainNode) {
 	if e.oneIn(2) {
 		p, payouts := e.payment(n), known.due(n)
 		n.tip = e.trees[n.chain].seal(n.tip, p, payouts[:e.IntN(len(payouts)+1)])
-		if p != nil && !p.isDeposit() && e.oneIn(2) {
+		if p != nil && (p.isWithdrawal || (!p.isDeposit() && e.oneIn(2))) {
 			e.promise(promise.Leg{ChainID: n.tip.Header.ChainID, BlockNumber: n.tip.number(), TxHash: p.hash})
 		}
 	}
@@ -248,6 +248,8 @@ func (e *economy) payment(n *chainNode) *payment {
 	key, to := ownerKeys[e.IntN(len(ownerKeys))], owners[e.IntN(len(owners))]
 	if n.chain == evmChain && key == aliceKey && e.oneIn(2) {
 		to = contract
+	} else if e.oneIn(4) {
+		return e.sign(key, n.tip, payments.DepositVault, promise.WithdrawalData)
 	}
 	return e.sign(key, n.tip, to, "")
 }
@@ -308,6 +310,9 @@ func (e *economy) operatorTx() *record.OperatorTx {
 	case x < 5 && chain != twinChain:
 		return &record.OperatorTx{Kind: record.RemoveChain, Chain: terms}
 	case x < 9:
+		if _, isHeld := uncredited(e.Transit.Chains[evmChain], e.final[evmChain]); isHeld { // The stray ether is not only Alice's.
+			return nil
+		}
 		terms.Name = e.Config.Chains[evmChain].Name
 		return &record.OperatorTx{Kind: record.Refund, Chain: terms, Signer: alice, Amount: e.Transit.Chains[evmChain].Stray}
 	case x < 20:
@@ -338,7 +343,7 @@ func (e *economy) nextBalances(chain int) *record.OperatorTx {
 		return nil
 	}
 	tx := &record.OperatorTx{Kind: record.ReturnBalances, Chain: &record.ChainTerms{Name: e.Config.Chains[chain].Name}}
-	if !c.Stray.IsZero() && chain != evmChain {
+	if _, isHeld := uncredited(c, final); isHeld || (!c.Stray.IsZero() && chain != evmChain) {
 		return nil
 	} else if !c.Stray.IsZero() {
 		tx.Kind, tx.Signer, tx.Amount = record.Refund, alice, c.Stray

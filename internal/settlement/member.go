@@ -300,7 +300,7 @@ func (m *Member) takePost(from string, post *protocol.PostBlocks) {
 		if len(queue) >= record.MaxRollups || size >= record.MaxHashes*common.HashLength || !hashesMatchHeader(&r) {
 			break
 		}
-		if r.CheckExecuted(&g.Chains[chain]) != nil {
+		if r.CheckExecuted(&g.Chains[chain]) != nil || m.isTooNew(&r.Header) {
 			break
 		}
 		queue = append(queue, r)

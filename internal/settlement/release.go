@@ -2,6 +2,8 @@ package settlement
 
 import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
 // An entry that may start a release has a version of its own, and so have all checkpoints after it. A member of an
@@ -21,4 +23,9 @@ func (s *state) noteVersion(version uint8) {
 		s.Version = max(s.Version, version)
 		s.Open.MayStart = max(s.Open.MayStart, genesis.Release1+genesis.Release(version-entryVersion))
 	}
+}
+
+// isTooNew reports whether a header lists withdrawals while some member may still run release 5, which finds it malformed.
+func (m *Member) isTooNew(h *protocol.Header) bool {
+	return payments.Decode(h.Payments).Withdrawals != nil && m.machine.writer.SettlementStatus().Release < genesis.Release6
 }

@@ -3,7 +3,8 @@
 - **State:** open
 - **Found by:** an independent check, by reading
 - **Kind:** attack
-- **Known issue:** An EVM chain's credits are taken on trust.
+- **Known issue:** An EVM chain's credits, and any chain's fees, are taken on trust. So whoever runs a chain can withdraw its users' ether: with a
+  surety, at most that much in each look-back.
 - **How it showed:** A false credit gets promises for legs that cannot pay. Slow contracts can also close the chain to
   others.
 - **Cause:** Only the chain runs contracts.

@@ -19,6 +19,7 @@ import { SettlementRecord } from './record.js'
 import { type Replacement, Replacer, watchOf } from './replace.js'
 import type { NewReceipt } from './results.js'
 import { type SequencedFilter, sequenced } from './sequenced.js'
+import { type Withdrawal, type Withdrawals, Withdrawer, type WithdrawOptions } from './withdraw.js'
 import { EndpointPool } from './endpoint-pool.js'
 import { cloneOptions, type Request, refuseUnknown } from './options.js'
 
@@ -150,6 +151,19 @@ export type KeelhaulActions = {
   waitForPayout(parameters: { payout: Payout; signal?: AbortSignal }): Promise<Payout>
   /** Returns an address's balance in the ledger, and its latest payouts. */
   getPayouts(parameters: { address: Address }): Promise<Payouts>
+  /**
+   * Takes ether off a chain, to the account's balance in the ledger, from which `payout` takes it to any chain. It returns once
+   * the transaction has a promise. After `outcome_unknown`, repeat the call with the error's `expectedNonce` as its `nonce`.
+   * No `send` of the account may be open on that chain meanwhile.
+   */
+  withdraw(parameters: WithdrawOptions & { account?: LocalAccount }): Promise<Withdrawal>
+  /**
+   * Waits, also through outages, until the ledger has credited a withdrawal, and claims its promise if the record lacks that.
+   * It throws `outcome_unknown` if the transaction has missed its block, and `unsupported` if the withdrawal is `held`.
+   */
+  waitForWithdrawal(parameters: { withdrawal: Withdrawal; signal?: AbortSignal }): Promise<Withdrawal>
+  /** Returns an address's withdrawals in a chain's final blocks, and how much can leave that chain. */
+  getWithdrawals(parameters: { chain: string; address: Address }): Promise<Withdrawals>
   /** Finds the newest promise that has a transaction as a leg, for as long as the oracles keep the record. */
   getTransactionStatus(parameters: { hash: Hash }): Promise<TransactionStatus | null>
   /** Returns an address's promises, verdicts and payments since a time, or all that the oracles keep. */
@@ -199,6 +213,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       return account
     }
     const services = { pool, gateways, fees, record }
+    const withdrawer = new Withdrawer({ ...services, recordPool })
     const replacerOf = async (txs: readonly Hex[], account: LocalAccount | undefined) =>
       new Replacer(services, localAccount(account, 'cancel and replace need a local account'), await watchOf(services, txs))
     const findPromise = (hash: Hash) => readHistory(() => transactionStatus(pool, gateways, hash))
@@ -241,6 +256,12 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       ),
       waitForPayout: withReason((p) => payer.wait(p.payout, p.signal), ['payout', 'signal']),
       getPayouts: withReason(({ address }) => payer.payouts(address), ['address']),
+      withdraw: withReason(
+        ({ account, ...options }) => withdrawer.withdraw(localAccount(account, 'withdraw needs a local account; any other can send withdrawalCall'), options),
+        ['account', 'chain', 'amount', 'nonce'],
+      ),
+      waitForWithdrawal: withReason((p) => withdrawer.wait(p.withdrawal, p.signal), ['withdrawal', 'signal']),
+      getWithdrawals: withReason(({ chain, address }) => withdrawer.list(chain, address), ['chain', 'address']),
       getTransactionStatus: withReason(({ hash }) => findPromise(hash), ['hash']),
       getStatement: withReason((p) => readHistory(() => accountStatement(pool, p.beneficiary, p.since)), ['beneficiary', 'since']),
       sequenced: (filter = {}) => streamWithReason(sequenced(pool, gateways, record, filter), filter, ['chainId', 'verify']),

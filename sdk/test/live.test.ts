@@ -225,6 +225,20 @@ describe('against a network', { concurrency: 2 }, () => {
     assert.deepEqual([balance, paidOut], [7n, 70n])
   })
 
+  test('a withdrawal reaches the ledger once, however often it is repeated', async () => {
+    const { keelhaul, account } = newClient()
+    const withdrawal = await keelhaul.withdraw({ chain: 'ferrow', amount: 55n })
+    const repeat = { chain: 'ferrow', amount: 55n, nonce: withdrawal.nonce }
+    assert.equal((await keelhaul.withdraw(repeat)).txHash, withdrawal.txHash)
+    assert.equal((await keelhaul.waitForWithdrawal({ withdrawal })).credited, 55n)
+    assert.equal((await keelhaul.withdraw(repeat)).status, 'credited')
+    await assert.rejects(keelhaul.withdraw({ ...repeat, amount: 56n }), { reason: 'nonce_too_low' })
+    await assert.rejects(keelhaul.withdraw({ chain: 'ferrow', amount: 0n }), { reason: 'malformed' })
+    await assert.rejects(keelhaul.withdraw({ chain: 'nowhere', amount: 1n }), { reason: 'unknown_chain' })
+    assert.equal((await keelhaul.getWithdrawals({ chain: 'ferrow', address: account.address })).withdrawals.length, 1)
+    assert.equal(await keelhaul.getBalance({ address: account.address }), 55n)
+  })
+
   test("viem's own sendTransactionSync returns the included transaction", async () => {
     const client = newClient()
     const included = await client.sendTransactionSync({ to: friend, value: 1n, chain: null })

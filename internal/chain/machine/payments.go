@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -95,7 +96,16 @@ func (s *State) paymentsWith(b *Block, payouts []promise.Payout) genesis.Encoded
 			}
 		}
 	}
-	return last.Next(s.Rules(), fees, payouts).Encode()
+	next := last.Next(s.Rules(), fees, payouts)
+	next.Withdrawals = b.withdrawals
+	return next.Encode()
+}
+
+// noteIfWithdrawal keeps a withdrawal for the header of a simulated chain, of whose transactions the record has only the hashes.
+func (b *Block) noteIfWithdrawal(tx *ethtx.Tx, rules *genesis.Chain) {
+	if payments.IsWithdrawal(rules, tx) && !rules.IsEVM() && len(b.withdrawals) < payments.MaxWithdrawals {
+		b.withdrawals = append(b.withdrawals, slices.Clone(tx.Raw))
+	}
 }
 
 // creditsAtSeals reports whether accounts change at a seal, and not only when legs arrive.

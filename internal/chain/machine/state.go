@@ -65,6 +65,7 @@ type Block struct {
 	transfers    transferList // what the block's legs did to the accounts
 	digestBefore uint256.Int  // until the seal; see digests.go
 	payments     []payment    // until the block is final
+	withdrawals  [][]byte     // for payments.Payments
 	bytes        uint64       // the total size of the block's transactions
 	deadline     uint64       // the settlement height by which the block must be final; 0 if unknown
 	lastDeadline uint64       // the height until which being final still keeps some promise of the block
@@ -327,6 +328,7 @@ func (b *Block) add(tx *ethtx.Tx, rules *genesis.Chain) *Transfer {
 	b.Hashes = append(b.Hashes, tx.Hash)
 	b.Header.GasUsed += tx.Gas
 	b.bytes += uint64(len(tx.Raw))
+	b.noteIfWithdrawal(tx, rules)
 	return b.transfers.add(TransferOf(tx, rules))
 }
 

@@ -170,8 +170,9 @@ func (a *api) checkAsSent(t *trial) (*ethtx.Tx, error) {
 		gas = t.tx.minGas()
 	}
 	switch {
+	case payments.IsWithdrawal(&rules, tx):
 	case tx.To == payments.DepositVault:
-		return nil, errBadRecipient("the deposit vault takes only a transfer that was announced; keelhaul collateral deposit makes one")
+		return nil, errBadRecipient("the deposit vault takes only what keelhaul withdraw and keelhaul collateral deposit send")
 	case payments.DestroysEther(g, &rules, tx):
 		return nil, errBadRecipient("nobody could ever spend ether at the recipient's address")
 	case !rules.Holds(gas, bytes, 1):

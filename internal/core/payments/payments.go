@@ -67,6 +67,9 @@ type Payments struct {
 	// Fees is what the fee recipient and the operator share.
 	Fees    uint256.Int
 	Payouts []promise.Payout
+	// Withdrawals has the block's signed transactions of which IsWithdrawal holds. An EVM chain lists none, since the record has
+	// all of its transactions.
+	Withdrawals [][]byte `rlp:"optional"`
 }
 
 // Next returns the payments of the block after p's, which shares as much of fees as the chain can pay exactly.
@@ -113,6 +116,10 @@ func Check(c *genesis.Chain, encoded genesis.EncodedPayments) error {
 	}
 	if len(p.Payouts) > MaxPayouts || p.Fees.Gt(&MaxAmount) || p.Fees != shareable(c, p.Fees) {
 		return errors.New("its payments are out of range")
+	}
+	isTooLong := func(raw []byte) bool { return len(raw) > maxWithdrawalBytes || c.IsEVM() }
+	if len(p.Withdrawals) > MaxWithdrawals || slices.ContainsFunc(p.Withdrawals, isTooLong) {
+		return errors.New("its withdrawals are out of range")
 	}
 	for i := range p.Payouts {
 		if err := CheckPayout(c, &p.Payouts[i]); err != nil {

@@ -31,6 +31,7 @@ func (q *Service) Methods() jsonrpc.Methods {
 		"keelhaul_getFullPages":       q.getFullPages,
 		"keelhaul_getBalance":         q.getBalance,
 		"keelhaul_getPayouts":         q.getPayouts,
+		"keelhaul_getWithdrawals":     q.getWithdrawals,
 		"keelhaul_getTransit":         q.getTransit,
 		"keelhaul_collateral":         q.collateral,
 		"keelhaul_getExcerpt":         q.getExcerpt,

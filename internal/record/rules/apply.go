@@ -75,15 +75,18 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 		a.applyAction(encoded) // step 3
 		a.cancelRepeatedWithdrawals()
 	}
+	a.unpromised = a.findUnpromised()
 	a.judgeOpen()           // step 4, the untracked promises
 	a.judgeTracked()        // step 4, the tracked promises
 	a.dropStatedRollups()   // step 4, the blocks that await statements no longer
+	a.creditWithdrawals()   // step 4, the users' withdrawals
 	a.removeSettledChains() // step 4, the closed chains
 	a.carryOutSlashes()     // step 5
 	if !b.HoldsWithdrawals() {
 		a.withdraw() // step 6
 	}
 	if s.Transit != nil {
+		s.Transit.EndWaits(s.genesis, s.Height)
 		s.Transit.EndBlock(s.genesis, s.Ledger, s.ConservesEther())
 	}
 	if a.err != nil {
@@ -114,6 +117,7 @@ type blockApplier struct {
 	// hasDeposited is set by a deposit, which leaves no entry in the ledger if it is for a surety.
 	hasDeposited bool
 	changes      bookChanges
+	unpromised   unpromisedWithdrawals
 }
 
 // applyRollups is step 1: the block's rollup blocks become final.
@@ -245,6 +249,7 @@ func (a *blockApplier) judgeOpen() {
 		sequence := promise.Sequence(in.Uint())
 		reserved := in.Uint() == 1
 		in.Statement(&p, sequence)
+		a.unpromised.note(&p)
 		if a.due(p.Deadline, p.Legs) {
 			a.judge(&p, a.missed(&p), reserved, false, thisNetwork)
 		} else {
@@ -259,6 +264,9 @@ func (a *blockApplier) judgeOpen() {
 func (a *blockApplier) judgeTracked() {
 	a.Tracked = slices.DeleteFunc(a.Tracked, func(t *trackedPromise) bool {
 		p := &t.Promise
+		if t.Issuer == thisNetwork {
+			a.unpromised.note(p)
+		}
 		if t.Verdict.JudgedAt == 0 && a.isDue(t) {
 			t.Verdict.JudgedAt = a.Height
 			t.Verdict.Missed = a.missedOf(t)
@@ -326,6 +334,7 @@ func (a *blockApplier) judge(p *promise.Promise, missed uint16, reserved, isUnst
 	}
 	paid := a.payPenalty(by, hash, unpaid)
 	if by == thisNetwork {
+		a.noteOverdue(p)
 		a.notePaid(record.Verdict{Sequence: p.Sequence, PromiseHash: hash, Penalty: cappedPenalty(p), JudgedAt: a.Height, Missed: missed})
 	}
 	a.Broken++

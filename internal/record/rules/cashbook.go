@@ -34,13 +34,15 @@ const (
 	slashedKey = "c" // with the pairID of a conflict that has counted
 
 	// Each of these is followed by a chain's index, or 0, and by the number of a row of that list.
-	debtsKey       = "d"
-	operatorTxsKey = "t"
-	paidKey        = "p"
-	oldPaymentsKey = "o"
-	presumedKey    = "r"
-	logKey         = "l"
-	stagedKey      = "s"
+	debtsKey             = "d"
+	operatorTxsKey       = "t"
+	paidKey              = "p"
+	oldPaymentsKey       = "o"
+	presumedKey          = "r"
+	logKey               = "l"
+	stagedKey            = "s"
+	firstWithdrawalsKey  = "w"
+	secondWithdrawalsKey = "x"
 )
 
 // itemsPerRow is how many items of a list share a row.
@@ -73,6 +75,7 @@ func (s *State) bookHead() *bookHead {
 	for _, c := range s.Transit.Chains {
 		chain, book := *c, *c.Book
 		chain.Book, book.Log, book.Staged = &book, nil, nil
+		book.Withdrawals.Logs = [2][]transit.Withdrawal{}
 		h.Chains = append(h.Chains, &chain)
 	}
 	return h
@@ -128,6 +131,8 @@ func (s *State) bookLists() []bookList {
 	}
 	for chain, c := range s.Transit.Chains {
 		lists = append(lists, listOf(logKey, chain, &c.Book.Log), listOf(stagedKey, chain, &c.Book.Staged))
+		logs := &c.Book.Withdrawals.Logs
+		lists = append(lists, listOf(firstWithdrawalsKey, chain, &logs[0]), listOf(secondWithdrawalsKey, chain, &logs[1]))
 	}
 	return lists
 }

@@ -187,6 +187,7 @@ func (a *blockApplier) applyTransit(chain int, r *record.Rollup) evm.Credits {
 	for _, d := range landed {
 		a.completeDeposit(d)
 	}
+	landed = append(landed, a.addWithdrawals(chain, r, paid.Withdrawals)...)
 	if len(r.Body) > 0 && a.Release() >= genesis.Release5 {
 		a.Transit.Chains[chain].NoteStray(r.Credits(), landed)
 	}

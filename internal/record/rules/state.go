@@ -7,6 +7,7 @@
 //   - actions.go has step 3: claims, conflicts and operator transactions.
 //   - chains.go adds, changes and removes chains, in steps 3 and 4.
 //   - money.go moves ether between the ledger and the chains, and inclusions.go keeps what the sequencers must learn.
+//   - withdrawals.go finds users' withdrawals in final blocks, and their promises.
 //   - cashbook.go writes the money part of the State as pages, and paid.go lists what has been paid.
 //   - splits.go judges the reports of split bundles, in step 3, and lostsplits.go those across an override.
 //   - skips.go keeps the receipts claimable that an override has lost, and late.go judges claims beyond every window.
@@ -164,6 +165,8 @@ type chainTip struct {
 	// Credited sums the credits of all inclusions since release 3, and CreditsAfter is that of protocol.ChainFinality.
 	Credited     uint256.Int         `rlp:"optional"`
 	CreditsAfter promise.BlockNumber `rlp:"optional"`
+	// Overdue has, from release 6 on, the legs of broken promises whose blocks are not final yet.
+	Overdue []promise.Leg `rlp:"optional"`
 }
 
 // A finalRollup is a rollup block, and the settlement block in which it became final.

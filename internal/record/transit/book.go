@@ -33,6 +33,8 @@ type Book struct {
 	// Shortfall sums the undone deposits from this chain that were spent, and that not even the collateral could make up for.
 	// Each is a debt to the deposit vault, whose balance in the ledger nobody can spend.
 	Shortfall uint256.Int
+	// Withdrawals are those of the chain's users.
+	Withdrawals Withdrawals
 }
 
 // A LoggedPayout is all that it takes to credit a payout again, if its block is undone.

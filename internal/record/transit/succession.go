@@ -28,6 +28,8 @@ type Survivor struct {
 	// Transfers has, in order, those of the surviving blocks after Proven, and after the last that the cashbook has as final.
 	// Carried has those that the chain had received for later blocks, which it seals in the successor.
 	Transfers, Carried []Transfer
+	// Withdrawals and CarriedWithdrawals are the same for users' withdrawals, which those two leave out.
+	Withdrawals, CarriedWithdrawals []Deposit
 	// Account returns an address's nonce and balance after Head.
 	Account func(common.Address) (nonce uint64, balance uint256.Int)
 }
@@ -103,7 +105,7 @@ func (s *Succession) Continue(survivors []*Survivor) []Outcome {
 		c.unstage()
 		outcomes[chain].Repeated, outcomes[chain].Unlogged = s.undoPayouts(chain, payments.Decode(survivor.Head.Payments).PayoutCount)
 		c.creditUpTo(survivor)
-		undone[chain] = c.undoDeposits(survivor)
+		undone[chain] = append(c.undoDeposits(survivor), c.continueWithdrawals(survivor)...)
 		s.landTransfers(chain, survivor)
 	}
 	for chain, survivor := range survivors { // Only now has the ledger all deposits, out of which it can take others back.
@@ -250,7 +252,7 @@ func (s *Succession) countVault(chain int, survivor *Survivor, o *Outcome) {
 	c := s.Transit.Chains[chain]
 	_, balance := survivor.Account(payments.DepositVault)
 	held := excess(balance, *new(s.Rules.FundingOf(chain)).Of(&payments.DepositVault))
-	missing, stray := excess(c.Deposited, held), least(excess(held, c.Deposited), ledger.MaxAmount)
+	missing, stray := excess(c.Deposited, held), least(excess(excess(held, c.Deposited), c.Book.Withdrawals.WaitingSum()), ledger.MaxAmount)
 	o.Stray, c.Stray = excess(stray, c.Stray), stray
 	c.Deposited.Sub(&c.Deposited, &missing)
 	o.TakenBack.Add(&o.TakenBack, &missing)

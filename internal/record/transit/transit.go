@@ -1,7 +1,8 @@
 // Package transit follows the ether that moves between the ledger and the chains. It is a part of the rules, and as pure
 // as they are. docs/money.md is its specification.
 //
-// payouts.go moves ether to the chains, and deposits.go from them. sureties.go has a chain pay for its own misses.
+// payouts.go moves ether to the chains, and deposits.go and withdrawals.go from them.
+// sureties.go has a chain pay for its own misses.
 // exits.go empties a chain that leaves. book.go keeps what a recovery must know of a chain, and succession.go
 // continues each chain from its last surviving block. sum.go adds all ether up. release5.go is for older successors.
 //

@@ -389,6 +389,9 @@ func (b *Book) admit(r *protocol.Request, id *common.Hash, first txRef, batch *B
 		c.place(block, s, leg{ref: ref, sequence: p.Sequence, batch: batch}, tx, &planned.debit)
 		b.waiting.noteAdmitted(tx)
 		b.wakeRivals(tx)
+		if b.isWithdrawal(c, tx) {
+			block.Withdrawals++
+		}
 		if planned.isResold {
 			block.ResoldGas += tx.Gas
 			block.ResoldBytes += uint64(len(tx.Raw))

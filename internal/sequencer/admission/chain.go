@@ -118,6 +118,9 @@ type blockTotals struct {
 	Late bool
 	// LastLost is the last promise that was counted as lost for a missed leg. It keeps a bundle from counting twice.
 	LastLost promise.Sequence
+
+	// Withdrawals counts the legs that take ether to the ledger, from Rules11 on.
+	Withdrawals uint32 `rlp:"optional"`
 }
 
 // accepts reports whether the chain may get promises.

@@ -300,7 +300,7 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 		return Decision{Refusal: refusal.BlockFull, Chain: chain}
 	case !executesInTime:
 		return Decision{Refusal: refusal.ChainLagging, Chain: chain}
-	case recipientUsed+recipientGas > share:
+	case recipientUsed+recipientGas > share || b.exceedsWithdrawals(r.Txs, i):
 		return Decision{Refusal: refusal.AccountBusy, Chain: chain}
 	}
 	return Decision{}

@@ -55,7 +55,7 @@ func isDeposit(r *protocol.Request) bool {
 // wouldDestroyEther reports whether a transaction pays an address from which nobody would ever get the ether back.
 func (b *Book) wouldDestroyEther(c *chain, tx *ethtx.Tx) bool {
 	if tx.To == payments.DepositVault {
-		return b.Rules >= Rules9 && !b.isAnnounced(tx)
+		return b.Rules >= Rules9 && !b.isWithdrawal(c, tx) && !b.isAnnounced(tx)
 	}
 	return b.Rules >= Rules10 && payments.DestroysEther(b.genesis, c.Chain, tx)
 }

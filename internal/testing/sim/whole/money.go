@@ -40,6 +40,7 @@ type money struct {
 	// returned has what each holder had on a public chain when it left, and returnedPayouts what payouts' recipients had.
 	returned        map[common.Address]*big.Int
 	returnedPayouts big.Int
+	withdrawn       withdrawn
 }
 
 // suretyEther is more than a chain's budget, so the surety causes no refusal.
@@ -56,7 +57,7 @@ type order struct {
 // startPayouts has every user, and the payee, pay out whatever they are paid, until the users stop.
 func (w *world) startPayouts() {
 	m := &w.money
-	m.startedAt = w.now()
+	m.startedAt, w.users.mayWithdraw = w.now(), true
 	m.payee = crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("payee")))
 	if w.script.keepsRecord && anyOf(true, false) {
 		w.pledgeSurety()
@@ -205,4 +206,6 @@ func (w *world) depositFromChain() {
 	w.judge.counts["deposits from a chain"]++
 }
 
-func (r *request) paysVault() bool { return *r.txs[0].To() == payments.DepositVault }
+func (r *request) paysVault() bool {
+	return *r.txs[0].To() == payments.DepositVault && !isWithdrawal(r.txs[0])
+}

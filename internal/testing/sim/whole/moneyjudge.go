@@ -29,10 +29,11 @@ func (w *world) settledAccount(address common.Address) (account ledgerAccount) {
 	return account
 }
 
-// awarded returns all that the ledger has paid to an address, apart from its balance on a chain that has left.
+// awarded returns all that the ledger has paid to an address, apart from its withdrawals, and its balance on a chain that has left.
 func (w *world) awarded(address common.Address) *big.Int {
 	account := w.settledAccount(address)
 	sum := new(big.Int).Add(account.Balance.ToInt(), account.PaidOut.ToInt())
+	sum.Sub(sum, amountIn(&w.money.withdrawn.credited, address))
 	if returned := w.money.returned[address]; returned != nil {
 		sum.Sub(sum, returned)
 	}
@@ -76,7 +77,7 @@ func (w *world) judgeTransit(final *outcome) *big.Int {
 	}
 	gained.Sub(gained, genesis.Ether(uint64(len(m.sponsors))*newcomerEther).ToBig())
 	for _, t := range w.transits() {
-		credited, deposited := t.PaidIn.ToInt(), t.Deposited.ToInt()
+		credited, deposited := t.PaidIn.ToInt(), new(big.Int).Add(t.Deposited.ToInt(), amountIn(&m.withdrawn.uncredited, uint64(t.ChainID)))
 		if uint64(t.ChainID) != w.leavingID { // Only the record can speak for a chain that has left.
 			chain := w.nodeOfChain(uint64(t.ChainID))
 			credited, deposited = w.judgeOrders(chain), w.gainOf(chain, payments.DepositVault)
@@ -84,7 +85,7 @@ func (w *world) judgeTransit(final *outcome) *big.Int {
 			credited, deposited = &m.returnedPayouts, m.returned[payments.DepositVault]
 		}
 		missing.Sub(missing, credited)
-		gained.Add(gained, deposited)
+		gained.Add(gained, deposited).Sub(gained, amountIn(&m.withdrawn.inVault, uint64(t.ChainID)))
 		if m.guaranteed != nil && m.guaranteed.chainID() == uint64(t.ChainID) {
 			gained.Add(gained, w.judgeSurety(final, t.Surety.ToInt()))
 			if w.isPublic { // The surety is among the deposits.

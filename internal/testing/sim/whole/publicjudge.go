@@ -67,6 +67,7 @@ func (w *world) judgeSum() {
 		if uint64(t.ChainID) != w.leavingID {
 			held = w.heldOn(w.nodeOfChain(uint64(t.ChainID)), addresses)
 		}
+		held.Add(held, amountIn(&w.money.withdrawn.uncredited, uint64(t.ChainID)))
 		if held.Cmp(t.Supply.ToInt()) != 0 {
 			w.judge.violate(conservation, "the accounts of chain %d have %v, and its supply is %v", t.ChainID, held, t.Supply.ToInt())
 		}

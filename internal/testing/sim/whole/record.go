@@ -149,6 +149,7 @@ func (w *world) isSumOfUnlistedPenalties(amount *big.Int, address common.Address
 func (w *world) judgeLedger(final *outcome) {
 	oracle := w.of(config.Oracle)[0]
 	escrow := new(big.Int).Add(w.Genesis.Escrow.ToBig(), genesis.Ether(w.depositedEther).ToBig())
+	w.judgeWithdrawals(final)
 	w.judgeExit(final)
 	escrow.Add(escrow, w.judgeTransit(final))
 	w.judgeSum()

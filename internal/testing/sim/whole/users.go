@@ -16,6 +16,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/promise"
@@ -53,6 +55,9 @@ func isNonceRefusal(reason string) bool {
 
 // users send requests to the gateways, and keep all that they send and get.
 type users struct {
+	// mayWithdraw is set once the latest release is in force.
+	mayWithdraw bool
+
 	*network
 	*promises
 	all []*user
@@ -304,20 +309,22 @@ func pauseAfter(waited time.Duration) time.Duration {
 
 // compose signs transfers to other users.
 func (u *users) compose(sender *user, legs nodes, amount *big.Int) *request {
-	const transferGas, gasPerZeroByte = 21_000, 10
 	var txs []*types.Transaction
 	earlier := map[uint64]uint64{}
 	for _, leg := range legs {
 		chain := u.Genesis.Chains[u.Genesis.ChainByName(leg.Name)]
 		var data []byte
-		if u.dataBytes > 0 && rand.N(3) == 0 {
+		to := &u.all[rand.N(len(u.all))].address
+		if u.mayWithdraw && amount.Sign() > 0 && rand.N(withdrawalOdds) == 0 {
+			to, data = &payments.DepositVault, []byte(promise.WithdrawalData)
+		} else if u.dataBytes > 0 && rand.N(3) == 0 {
 			data = make([]byte, rand.N(u.dataBytes))
 		}
 		id, fee := new(big.Int).SetUint64(chain.ChainID), new(big.Int).SetUint64(chain.BaseFee)
 		tx := types.MustSignNewTx(sender.key, types.LatestSignerForChainID(id), &types.DynamicFeeTx{
 			ChainID: id, Nonce: sender.nonces[chain.ChainID] + earlier[chain.ChainID], GasFeeCap: fee,
-			To: &u.all[rand.N(len(u.all))].address, Value: amount,
-			Data: data, Gas: transferGas + gasPerZeroByte*uint64(len(data)),
+			To: to, Value: amount,
+			Data: data, Gas: ethtx.IntrinsicGas(data, false),
 		})
 		earlier[chain.ChainID]++
 		txs = append(txs, tx)

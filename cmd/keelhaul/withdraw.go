@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/client"
+)
+
+type userWithdrawCmd struct {
+	Ether etherAmount `arg:"" help:"The amount of ether, such as 2.5. The transaction's fee comes on top."`
+	Chain string      `required:"" placeholder:"NAME" help:"The chain that has the ether."`
+	Key   string      `required:"" env:"KEELHAUL_PRIVATE_KEY" placeholder:"HEX" help:"The private key of the account."`
+	Nonce *uint64     `placeholder:"N" help:"The transaction's nonce (default: the next). With it, the command withdraws once however often it is run."`
+	Wait  bool        `help:"Wait until the ether is in the ledger."`
+	JSON  bool        `help:"Print the result as JSON: {txHash, nonce, amount, credited, status, receipt}."`
+	nodeFlags
+}
+
+func (c *userWithdrawCmd) Run(ctx context.Context) error {
+	key, err := parsePrivateKey(c.Key)
+	if err != nil {
+		return err
+	}
+	gateways, err := c.dial(ctx)
+	if err != nil {
+		return c.failure(err, nil)
+	}
+	chain := spellingIn(gateways.Network(), c.Chain)
+	w, err := gateways.Withdraw(ctx, key, client.WithdrawOptions{Chain: chain, Amount: c.Ether.wei.ToBig(), Nonce: c.Nonce})
+	if err != nil {
+		return c.failure(err, &w.Nonce)
+	}
+	if !c.JSON {
+		fmt.Printf("The withdrawal of %s ether from %s has nonce %d, and is the transaction %s.\n", inEther(w.Amount), chain, w.Nonce, w.TxHash)
+	}
+	if bounds, err := gateways.Withdrawals(ctx, chain, w.Account); err == nil && bounds.PerPeriod != nil && w.Amount.Cmp(bounds.PerPeriod) > 0 {
+		fmt.Fprintf(os.Stderr, "%s gives up at most its surety, %s ether, in each look-back, so this comes in parts.\n", chain, inEther(bounds.PerPeriod))
+	}
+	if c.Wait || w.Status == client.WithdrawalHeld {
+		if w, err = gateways.WaitForWithdrawal(ctx, w); errors.Is(err, client.ErrNonceTooLow) {
+			return err
+		} else if errors.Is(err, client.ErrWithdrawalHeld) {
+			return promisedError{fmt.Errorf("only %s of %s ether are credited: %w", inEther(w.Credited), inEther(w.Amount), err)}
+		} else if err != nil {
+			return promisedError{fmt.Errorf("%w\nTo go on, repeat this command with --nonce %d", err, w.Nonce)}
+		}
+	}
+	switch {
+	case c.JSON:
+		err = printJSON(map[string]any{
+			"txHash": w.TxHash, "nonce": hexutil.Uint64(w.Nonce), "amount": (*hexutil.Big)(w.Amount), "credited": (*hexutil.Big)(w.Credited),
+			"status": w.Status, "receipt": w.Receipt,
+		})
+		if err != nil {
+			return promisedError{fmt.Errorf("%w\nThe withdrawal is made. To see it again, repeat this command with --nonce %d", err, w.Nonce)}
+		}
+	case w.Status == client.WithdrawalCredited:
+		fmt.Printf("The ledger has credited it to %s. keelhaul payout takes it to any chain.\n", crypto.PubkeyToAddress(key.PublicKey))
+	}
+	return nil
+}
+
+// failure returns the error of a run that has got no promise. It is a promisedError if the withdrawal may be made all the same.
+func (c *userWithdrawCmd) failure(err error, nonce *uint64) error {
+	if c.Nonce != nil {
+		nonce = c.Nonce
+	}
+	isRuledOut := errors.Is(err, client.ErrNonceTooLow) || errors.Is(err, client.ErrMalformed)
+	if errors.Is(err, client.ErrOutcomeUnknown) || (c.Nonce != nil && !isRuledOut) {
+		return promisedError{fmt.Errorf("%w\nA withdrawal with nonce %d may be made all the same, so go on only with --nonce %[2]d", err, *nonce)}
+	}
+	return err
+}

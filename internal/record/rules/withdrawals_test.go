@@ -1,0 +1,164 @@
+package rules_test
+
+import (
+	"math/big"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// withdrawalOf returns a transaction in which Bob withdraws from a chain. publicGame gives him 500 wei on each.
+func withdrawalOf(g *rulestest.Game, chain int, nonce, amount uint64) []byte {
+	signer := types.NewEIP155Signer(new(big.Int).SetUint64(g.Config.Chains[chain].ChainID))
+	return record.Encode(types.MustSignNewTx(rulestest.BobKey, signer, &types.LegacyTx{
+		Nonce: nonce, Gas: 30_000, To: &payments.DepositVault, Value: new(big.Int).SetUint64(amount), Data: []byte(promise.WithdrawalData),
+	}))
+}
+
+// promiseOf returns a promise without a penalty for these transactions, in Ferrow's next block.
+func promiseOf(g *rulestest.Game, txs ...[]byte) *promise.Promise {
+	p := g.Promise(0, g.Height+3)
+	for i, raw := range txs {
+		p.Legs = append(p.Legs, g.Leg(ferrow, g.Headers[ferrow].Number+1, promise.Position(i), 0))
+		p.Legs[i].TxHash = crypto.Keccak256Hash(raw)
+	}
+	return p
+}
+
+// sealWithdrawals adds Ferrow's next block, which holds some transactions, and lists some.
+func sealWithdrawals(g *rulestest.Game, held [][]byte, listed ...[]byte) {
+	var hashes []common.Hash
+	for _, raw := range held {
+		hashes = append(hashes, crypto.Keccak256Hash(raw))
+	}
+	g.Seal(ferrow)
+	g.EditLastRollup(ferrow, func(r *record.Rollup) {
+		r.Hashes, r.Header.TxRoot = record.Flatten(hashes), protocol.TxRoot(hashes)
+		r.Header.Payments = (&payments.Payments{Withdrawals: listed}).Encode()
+	})
+}
+
+// withdraw ends a block in which these withdrawals are promised and final.
+func withdraw(g *rulestest.Game, txs ...[]byte) {
+	g.AddStatement(promiseOf(g, txs...))
+	sealWithdrawals(g, txs, txs...)
+	g.EndBlock()
+}
+
+func wantWithdrawn(t *testing.T, g *rulestest.Game, credited, waiting, stray uint64) {
+	t.Helper()
+	c := g.Transit.Chains[ferrow]
+	got := [3]uint256.Int{g.Ledger.Balance(rulestest.Bob), c.Book.Withdrawals.WaitingSum(), c.Stray}
+	if got != [3]uint256.Int{{credited}, {waiting}, {stray}} {
+		t.Fatalf("at block %d, %v wei are credited, waiting and stray; want %d, %d and %d", g.Height, got, credited, waiting, stray)
+	}
+	restored, err := rules.Restore(g.Config, g.Checkpoint())
+	rulestest.Must(t, err)
+	g.State = restored
+}
+
+// Guarantees: G51.
+func TestAWithdrawalCountsOnceWheneverItsPromiseComes(t *testing.T) {
+	for name, play := range map[string]func(g *rulestest.Game, p *promise.Promise, seal func()){
+		"a statement before the block": func(g *rulestest.Game, p *promise.Promise, seal func()) { g.AddStatement(p); g.EndBlock(); seal() },
+		"a statement after the block":  func(g *rulestest.Game, p *promise.Promise, seal func()) { seal(); g.AddStatement(p); g.EndBlock() },
+		"a claim":                      func(g *rulestest.Game, p *promise.Promise, seal func()) { seal(); g.EndBlock(g.ClaimOf(p)) },
+		"a promise that broke long before the block": func(g *rulestest.Game, p *promise.Promise, seal func()) {
+			g.AddStatement(p)
+			g.EndBlocksUntil(40)
+			wantWithdrawn(t, g, 0, 0, 0)
+			seal()
+		},
+	} {
+		t.Log(name)
+		g := publicGame(t)
+		tx := withdrawalOf(g, ferrow, 0, 70)
+		p := promiseOf(g, tx)
+		play(g, p, func() { sealWithdrawals(g, [][]byte{tx}, tx, tx); g.EndBlock() })
+		wantWithdrawn(t, g, 70, 0, 0)
+		sealWithdrawals(g, [][]byte{tx}, tx) // The chain replays it.
+		g.EndBlock(g.ClaimOf(p))
+		wantWithdrawn(t, g, 70, 70, 0)
+		g.EndBlocksUntil(g.Height + rules.LookbackBlocks(g.Config))
+		wantWithdrawn(t, g, 70, 0, 70)
+		if overdue := g.Chains[ferrow].Overdue; overdue != nil {
+			t.Errorf("the state still has %v", overdue)
+		}
+	}
+}
+
+// Guarantees: G51.
+func TestAHostileChainWithdrawsNoMoreThanItsSupply(t *testing.T) {
+	g := publicGame(t)
+	absent, foreign, plain := withdrawalOf(g, ferrow, 0, 1), withdrawalOf(g, rulestest.Quay, 0, 2), g.TransferOf(ferrow, 0, 4)
+	g.AddStatement(promiseOf(g, foreign, plain, absent))
+	sealWithdrawals(g, [][]byte{foreign, plain}, absent, foreign, plain, []byte("junk"))
+	g.EndBlock()
+	wantWithdrawn(t, g, 0, 0, 0)
+
+	withdraw(g, withdrawalOf(g, ferrow, 1, 9000))
+	wantWithdrawn(t, g, 500, 8500, 0)
+	if left := g.Transit.Supply(g.Rules(), rulestest.Quay); left.Uint64() != 500 || g.Ledger.Escrow != *g.Config.Escrow {
+		t.Errorf("Quay has %v wei, and the escrow %v", left, g.Ledger.Escrow)
+	}
+}
+
+// Guarantees: G51, G52.
+func TestAChainGivesUpNoMoreThanItsSuretyInAPeriod(t *testing.T) {
+	g := publicGame(t)
+	g.Transit.Chains[ferrow].Surety = &transit.Surety{Guarantor: rulestest.Alice, Amount: uint256.Int{100}}
+	wantWithdrawn(t, g, 0, 0, 0)
+	withdraw(g, withdrawalOf(g, ferrow, 0, 250), withdrawalOf(g, ferrow, 1, 30))
+	wantWithdrawn(t, g, 100, 180, 0)
+	if waiting := g.Transit.Chains[ferrow].Book.Withdrawals.Waiting; len(waiting) != 1 || waiting[0].Nonce != 0 {
+		t.Fatalf("the large withdrawal holds the small one up: %+v", waiting)
+	}
+	g.EndBlocksUntil(g.Height + rules.LookbackBlocks(g.Config) - 1)
+	wantWithdrawn(t, g, 100, 180, 0)
+	g.EndBlock()
+	wantWithdrawn(t, g, 200, 80, 0)
+
+	// The operator closes the chain, and then decides on the rest.
+	tx := &record.OperatorTx{Kind: record.RemoveChain, Nonce: g.Nonce(), Chain: &record.ChainTerms{Name: g.Config.Chains[ferrow].Name}}
+	rulestest.Must(t, tx.Sign(g.Genesis, rulestest.OperatorKey))
+	g.EndBlock(&record.Action{OperatorTx: tx})
+	g.Body.Actions = append(g.Body.Actions, record.Complete(g.Height))
+	g.EndBlock()
+	wantWithdrawn(t, g, 200, 0, 80)
+}
+
+func TestTheWithdrawalsThatAreKeptHaveABound(t *testing.T) {
+	g := publicGame(t)
+	ws := &g.Transit.Chains[ferrow].Book.Withdrawals
+	const each, blocks = 5000, 12
+	for block := range promise.BlockNumber(blocks) {
+		for range each {
+			ws.Add(transit.Withdrawal{Block: block + 1, Amount: uint256.Int{1}, PromiseBy: 1000})
+		}
+		g.EndBlock()
+	}
+	kept, forgotten := len(ws.Waiting), ws.ForgottenUpTo
+	for w := range ws.Logged() {
+		if kept++; w.Block <= forgotten {
+			t.Fatalf("block %d is kept, and the forgotten ones reach to %d", w.Block, forgotten)
+		}
+	}
+	if len(ws.Waiting) != 8*payments.MaxWithdrawals || forgotten == 0 || kept != len(ws.Waiting)+each*int(blocks-forgotten) {
+		t.Fatalf("%d withdrawals wait, %d are kept, and those up to block %d are forgotten", len(ws.Waiting), kept, forgotten)
+	}
+	want := record.Encode(ws)
+	if _, err := g.AdoptCashbook(g.Pages); err != nil || string(record.Encode(&g.Transit.Chains[ferrow].Book.Withdrawals)) != string(want) {
+		t.Errorf("the pages give other withdrawals: %v", err)
+	}
+}
