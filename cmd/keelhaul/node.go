@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/chain"
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
+	"github.com/keelhaul/keelhaul/internal/chain/store"
 	"github.com/keelhaul/keelhaul/internal/gateway"
 	"github.com/keelhaul/keelhaul/internal/ops/dashboard"
 	"github.com/keelhaul/keelhaul/internal/oracle"
@@ -61,9 +62,9 @@ func waive(n *node.Node, witnesses []string) error {
 	return nil
 }
 
-// archiveFlag is the flag that makes an oracle keep its history.
+// archiveFlag is the flag that makes an oracle, or a node of an EVM chain, keep its history.
 type archiveFlag struct {
-	Archive bool `help:"For an oracle: prune the record only beyond tuning.archive_mib and archive_for, if they are set. This lasts until you delete the file record-archive in the data directory."`
+	Archive bool `help:"For an oracle: prune the record only beyond tuning.archive_mib and archive_for, if they are set. For a node of an EVM chain: prune no block or state. This lasts until you delete the file record-archive, or chain-archive, in the data directory."`
 }
 
 func (f archiveFlag) applyTo(n *node.Node) error {
@@ -71,7 +72,7 @@ func (f archiveFlag) applyTo(n *node.Node) error {
 	case !f.Archive:
 		return nil
 	case n.Role != config.Oracle:
-		return errors.New("--archive is only for an oracle")
+		return errors.New("--archive is only for an oracle, or a node of an EVM chain")
 	}
 	return verdictstore.KeepForGood(disk.OS, n.DataDir)
 }
@@ -100,7 +101,12 @@ func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
 	if err := waive(n, c.Waive); err != nil {
 		return err
 	}
-	if err := c.applyTo(n); err != nil {
+	if c.Archive && c.Engine != "" {
+		err = store.KeepForGood(n.DataDir)
+	} else {
+		err = c.applyTo(n)
+	}
+	if err != nil {
 		return err
 	}
 	// With this default, the logs of packages that have no logger of their own name the node too.

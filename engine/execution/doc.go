@@ -10,7 +10,7 @@
 //     a wrong forecast costs time, and never a wrong block.
 //   - The EVM takes a failed read for an empty account. So nothing is taken from a state before its error has been checked.
 //   - A block becomes the head only after its whole state has been given to the database, whose log keeps that order. After
-//     a kill the head may be older, and the node then imports the rest from its own log.
+//     a kill the head may be older, and the node then has it seal the rest again, from its own log.
 //   - A result is given only if no forecast can change it (results.go).
 //   - The state at "pending" is that after all legs of one Feed. A later one never replaces it with a part of its legs.
 package execution

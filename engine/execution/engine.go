@@ -11,13 +11,15 @@ import (
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/ethdb"
 
+	"github.com/keelhaul/keelhaul/engine/pruning"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 )
 
 // An Engine executes the legs of one chain. Its methods of two arguments are those of package engineapi, for net/rpc.
 type Engine struct {
-	chain *core.BlockChain
-	db    ethdb.Database
+	chain  *core.BlockChain
+	db     ethdb.Database
+	pruner *pruning.Pruner
 
 	plan     atomic.Pointer[plan]
 	wake     chan struct{} // tells the executor to follow the plan
@@ -48,8 +50,9 @@ type pendingState struct {
 var errNotFed = errors.New("the node has yet to name its open blocks")
 
 // New returns the engine of a chain that is stored in db. It executes no leg of an open block until Start is called.
-func New(chain *core.BlockChain, db ethdb.Database) *Engine {
-	e := &Engine{chain: chain, db: db, wake: make(chan struct{}, 1), changed: make(chan struct{}), blocks: map[uint64]*block{}, err: errNotFed}
+func New(chain *core.BlockChain, db ethdb.Database, pruner *pruning.Pruner) *Engine {
+	e := &Engine{chain: chain, db: db, pruner: pruner, wake: make(chan struct{}, 1), changed: make(chan struct{}), err: errNotFed}
+	e.blocks = map[uint64]*block{}
 	e.plan.Store(new(plan))
 	return e
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/ethdb"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/engine/pruning"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -40,6 +41,7 @@ type rig struct {
 	judge   *core.BlockChain
 	nonce   uint64 // Alice's next
 	certain int    // for each feed
+	retain  engineapi.Retention
 }
 
 // A faultyDB can fail one read of the state, and shows each write.
@@ -79,25 +81,38 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func newRig(t *testing.T) *rig {
+func firstBlock(t *testing.T) *core.Genesis {
 	g := genesis.Default(time.Unix(1_800_000_000, 0))
 	g.Alloc = map[common.Address]*uint256.Int{alice: genesis.Ether(100)}
 	g.Chains[0].UseEVM()
-	open := func(db ethdb.Database) *core.BlockChain {
-		var first core.Genesis
-		if err := json.Unmarshal(evm.GenesisFile(g, 0), &first); err != nil {
-			t.Fatal(err)
-		}
-		// Without caches, every read reaches the database.
-		config := &core.BlockChainConfig{ArchiveMode: true, StateScheme: rawdb.HashScheme, TxLookupLimit: -1}
-		chain := must(core.NewBlockChain(db, &first, beacon.New(ethash.NewFaker()), config))
-		t.Cleanup(chain.Stop)
-		return chain
+	var first core.Genesis
+	if err := json.Unmarshal(evm.GenesisFile(g, 0), &first); err != nil {
+		t.Fatal(err)
 	}
-	r := &rig{t: t, disk: &faultyDB{Database: rawdb.NewMemoryDatabase()}, judge: open(rawdb.NewMemoryDatabase())}
-	r.Engine = New(open(r.disk), r.disk)
-	t.Cleanup(r.Start())
+	return &first
+}
+
+func openChain(t *testing.T, db ethdb.Database) *core.BlockChain {
+	// Without caches, every read reaches the database.
+	config := &core.BlockChainConfig{ArchiveMode: true, StateScheme: rawdb.HashScheme, TxLookupLimit: -1}
+	chain := must(core.NewBlockChain(db, firstBlock(t), beacon.New(ethash.NewFaker()), config))
+	t.Cleanup(chain.Stop)
+	return chain
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{t: t, judge: openChain(t, rawdb.NewMemoryDatabase())}
+	r.start(rawdb.NewMemoryDatabase())
 	return r
+}
+
+// start gives the rig a new engine.
+func (r *rig) start(db ethdb.Database) {
+	r.disk = &faultyDB{Database: db}
+	chain := openChain(r.t, r.disk)
+	r.Engine = New(chain, r.disk, must(pruning.Open(chain, r.disk)))
+	r.t.Cleanup(r.pruner.Close)
+	r.t.Cleanup(r.Start())
 }
 
 func sign(key *ecdsa.PrivateKey, chainID *big.Int, tx *types.LegacyTx) engineapi.Leg {
@@ -160,7 +175,7 @@ func (r *rig) feed(blocks ...engineapi.Block) {
 // trySeal seals a block on the engine's head. If that succeeds, the judge must take the block.
 func (r *rig) trySeal(b engineapi.Block) (sealed engineapi.Sealed, err error) {
 	r.t.Helper()
-	if err := r.Seal(&engineapi.Order{Block: b, Parent: r.chain.CurrentBlock().Hash()}, &sealed); err != nil {
+	if err := r.Seal(&engineapi.Order{Block: b, Parent: r.chain.CurrentBlock().Hash(), Keep: r.retain}, &sealed); err != nil {
 		return sealed, err
 	}
 	if _, err := r.judge.InsertChain(types.Blocks{r.chain.GetBlockByNumber(b.Number)}); err != nil {

@@ -21,14 +21,14 @@ import (
 func (e *Engine) Seal(order *engineapi.Order, sealed *engineapi.Sealed) error {
 	e.sealing.Lock()
 	defer e.sealing.Unlock()
+	if number := order.Number - 1; number < e.pruner.Kept().States || e.chain.GetCanonicalHash(number) != order.Parent {
+		return errors.New("the engine keeps no state of the block's parent")
+	}
 	onParent, err := viewOf(e.chain, order.Parent)
 	if err != nil {
 		return err
 	}
 	parent, header, config := onParent.header(), newHeader(order.Context, order.Parent), e.chain.Config()
-	if parent.Number.Uint64()+1 != order.Number {
-		return errors.New("the block's number does not follow its parent's")
-	}
 	s, err := e.chain.StateAt(parent.Root, parent.Number, parent.Time)
 	if err != nil {
 		return err
@@ -60,6 +60,9 @@ func (e *Engine) Seal(order *engineapi.Order, sealed *engineapi.Sealed) error {
 	header.RequestsHash = new(types.CalcRequestsHash(requests))
 	whole, err := e.store(header, body, receipts, s)
 	if err != nil {
+		return err
+	}
+	if err := e.pruner.Advance(whole, order.Keep); err != nil {
 		return err
 	}
 	b.sealedAs.Store(whole)
@@ -119,10 +122,11 @@ func (e *Engine) store(header *types.Header, body *types.Body, receipts types.Re
 		whole = types.NewBlock(header, body, receipts, trie.NewStackTrie(nil))
 		return nil
 	})
-	root, err := s.Commit(e.chain.Config().Rules(header.Number, true, header.Time), header.Number.Uint64())
+	root, update, err := s.CommitWithUpdate(e.chain.Config().Rules(header.Number, true, header.Time), header.Number.Uint64())
 	if err := cmp.Or(err, hashing.Wait()); err != nil {
 		return nil, err
 	}
+	e.pruner.Protect(update.Nodes)
 	complete := whole.Header()
 	complete.Root = root
 	whole = whole.WithSeal(complete)

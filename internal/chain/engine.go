@@ -27,7 +27,7 @@ func (p *process) attachEngine(client *geth.Client) func(context.Context) {
 	}
 	chain := p.published.Load()
 	p.engine = geth.NewEngine(*client, chain.Genesis, chain.Index, p.disk.Blocks, p.node.Logger)
-	p.engine.MaxHistoryBytes = p.network.Tuning.EVMHistoryMiB << 20
+	p.engine.MaxHistoryBytes, p.engine.Disk = p.network.Tuning.EVMHistoryMiB<<20, p.disk
 	p.UseEngine(p.engine)
 	return p.engine.Run
 }

@@ -42,7 +42,8 @@ type Follower struct {
 	Others []*Gateway
 	// Patience, unless it is zero, is how long it goes on after failures that bring no block.
 	Patience time.Duration
-	// GasUsed sums the gas of an EVM chain's blocks, and MayHaveContracts says that a transaction there has tried to create one.
+	// GasUsed sums the gas of an EVM chain's blocks, but for pruned ones. MayHaveContracts says that a transaction there has tried
+	// to create one, or has been pruned.
 	GasUsed          uint64
 	MayHaveContracts bool
 
@@ -190,7 +191,7 @@ func (f *Follower) executeUpTo(ctx context.Context, last promise.BlockNumber) er
 	return f.gateway.get(ctx, path+api.StatePath, "", func(in *bufio.Reader) error {
 		mirror, err := machine.NewMirror(f.rules, f.index, in)
 		if err == nil {
-			f.Mirror = mirror
+			f.Mirror, f.MayHaveContracts = mirror, f.rules.Chains[f.index].IsEVM()
 		}
 		return err
 	})

@@ -179,6 +179,11 @@ func (b *backup) copyAccounts(ctx context.Context, chain int) error {
 	if err := disk.MakeDir(disk.OS, dir); err != nil {
 		return err
 	}
+	if b.network.Current().Chains[chain].IsEVM() {
+		if err := b.copyEngineState(ctx, name, dir); err != nil {
+			return err
+		}
+	}
 	save := func(in *bufio.Reader) error {
 		if _, err := in.Peek(1); err != nil {
 			return err
@@ -195,6 +200,21 @@ func (b *backup) copyAccounts(ctx context.Context, chain int) error {
 		return nil
 	}
 	return err
+}
+
+// copyEngineState takes the latest copy of an EVM chain's state that a member gives. A young chain has none, and checkRestores
+// tells whether one is missing.
+func (b *backup) copyEngineState(ctx context.Context, chain, dir string) error {
+	file := copies.NewStateFile(disk.OS, dir)
+	if err := file.Load(); err != nil {
+		return err
+	}
+	for _, member := range b.network.Names(config.Settlement) {
+		if err := file.Fetch(ctx, copies.AsChain(b.fetch, chain), member, file.IsOlderThan); copies.IsDiskError(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (b *backup) finalOf(chain int) blockstore.ID {

@@ -756,7 +756,7 @@ The command removes the last three from a bug that is no longer open.
 | 1521 | [A stolen key does harm after its retirement, and the operator's cannot be changed](1521-stolen-key-binds-after-its-retirement.md) | open |
 | 1522 | [Only gateways can serve TLS](1522-only-gateways-can-serve-tls.md) | fixed |
 | 1523 | [An override breaks the promises whose legs it drops](1523-an-override-breaks-the-promises-whose-legs-it.md) | limit |
-| 1524 | [A geth that loses its disk closes its chain for long](1524-a-geth-that-loses-its-disk-closes-its.md) | open |
+| 1524 | [A geth that loses its disk closes its chain for long](1524-a-geth-that-loses-its-disk-closes-its.md) | fixed |
 | 1527 | [An override can keep chains closed for over 45 s](1527-an-override-can-keep-chains-closed-for-over.md) | open |
 | 1529 | [A genesis with an escrow of 1,000 wei, or a `largePenalty` above `maxPenalty`, was accepted](1529-absurd-collateral-in-a-genesis.md) | fixed |
 | 1530 | [A simulated successor once called a promise honored whose leg had not landed](1530-simulated-successor-honored-a-lost-leg.md) | partly fixed |

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"net/netip"
 	"os"
 	"strings"
@@ -21,12 +23,12 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/keelhaul/keelhaul/engine/execution"
+	"github.com/keelhaul/keelhaul/engine/pruning"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 )
 
-// A library is go-ethereum without peers. It stores the sealed blocks in geth's own format, answers the reads of those, and
-// imports the blocks that the engine has missed.
+// A library is go-ethereum without peers. It stores the sealed blocks in geth's own format, and answers the reads of those.
 type library struct {
 	node *node.Node
 	eth  *eth.Ethereum
@@ -58,13 +60,15 @@ func openLibrary(genesis *core.Genesis, listen netip.AddrPort) (*library, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := removeLeftovers(); err != nil {
+	if err := errors.Join(removeLeftovers(), adoptRestored()); err != nil {
 		return nil, errors.Join(err, stack.Close())
 	}
 	c := ethconfig.Defaults
 	c.Genesis, c.NetworkId, c.SyncMode = genesis, genesis.Config.ChainID.Uint64(), ethconfig.FullSync
 	// In any other mode, a kill loses the states of the last 128 blocks or more, and a flush makes open readers fail.
+	// Package pruning deletes the old ones.
 	c.StateScheme, c.NoPruning, c.TransactionHistory = rawdb.HashScheme, true, 0
+	c.LogNoHistory = true // The library's index of logs cannot be pruned with the blocks, and took a ninth of the processor time.
 	c.DatabaseCache, c.TrieCleanCache, c.TrieDirtyCache, c.SnapshotCache, c.DatabaseHandles = 512, 307, 0, 205, handles/2
 	c.Miner.GasCeil, c.EngineMaxReorgDepth, c.RPCEVMTimeout = evm.HeaderGasLimit, 0, engineapi.ReadTimeout
 	c.EthDiscoveryURLs, c.SnapDiscoveryURLs, c.TxPool.NoLocals = nil, nil, true
@@ -91,13 +95,14 @@ func removeLeftovers() error {
 }
 
 // serve opens the Engine API's port, which also has the namespace "eth", and the socket that has all namespaces.
-func (l *library) serve(engine *execution.Engine) error {
+func (l *library) serve(engine *execution.Engine, pruner *pruning.Pruner) error {
 	pending, err := execution.NewReads(engine, l.eth)
 	if err != nil {
 		return err
 	}
 	logs := filters.NewFilterAPI(filters.NewFilterSystem(l.eth.APIBackend, filters.Config{LogQueryLimit: ethconfig.Defaults.LogQueryLimit}))
 	l.node.RegisterAPIs(append(tracers.APIs(l.eth.APIBackend), rpc.API{Namespace: "eth", Service: logs}, rpc.API{Namespace: "eth", Service: pending}))
+	l.node.RegisterAPIs([]rpc.API{{Namespace: "eth", Service: keptService{pruner}}})
 	if err := catalyst.Register(l.node, l.eth); err != nil {
 		return err
 	}
@@ -106,6 +111,27 @@ func (l *library) serve(engine *execution.Engine) error {
 	}
 	// The pool gets no transaction, but would recover every sender of each block, which took a sixth of the processor time.
 	return l.eth.TxPool().Close()
+}
+
+// A keptService serves eth_kept.
+type keptService struct{ pruner *pruning.Pruner }
+
+func (s keptService) Kept() engineapi.Kept { return s.pruner.Kept() }
+
+// withoutFreezerErrors drops the error that the library logs every minute if it cannot move a block into its append-only files,
+// because that block has been pruned.
+type withoutFreezerErrors struct{ slog.Handler }
+
+func (h withoutFreezerErrors) Handle(ctx context.Context, r slog.Record) error {
+	isExpected := false
+	r.Attrs(func(a slog.Attr) bool {
+		isExpected = r.Message == "Error in block freeze operation" && strings.Contains(a.Value.String(), "missing")
+		return !isExpected
+	})
+	if isExpected {
+		return nil
+	}
+	return h.Handler.Handle(ctx, r)
 }
 
 // stopServing closes the port, by which the chain's node tells a restart from a hang. The library's own way to stop goes no further than

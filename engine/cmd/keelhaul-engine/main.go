@@ -25,6 +25,7 @@ import (
 	"github.com/ethereum/go-ethereum/log"
 
 	"github.com/keelhaul/keelhaul/engine/execution"
+	"github.com/keelhaul/keelhaul/engine/pruning"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 )
 
@@ -34,7 +35,7 @@ func main() {
 	flag.TextVar(&listen, "listen", listen, "the address of the Engine API")
 	flag.Parse()
 	// With warnings, the library logs each call that reverts, with a reason of any length.
-	log.SetDefault(log.NewLogger(log.NewTerminalHandlerWithLevel(os.Stderr, slog.LevelError, false)))
+	log.SetDefault(log.NewLogger(withoutFreezerErrors{log.NewTerminalHandlerWithLevel(os.Stderr, slog.LevelError, false)}))
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
 	if err := run(ctx, *dir, listen); err != nil {
@@ -46,6 +47,10 @@ func main() {
 func run(ctx context.Context, dir string, listen netip.AddrPort) (err error) {
 	if dir == "" || !listen.IsValid() {
 		return errors.New("start this program with `keelhaul engine`")
+	}
+	restart, err := restarter()
+	if err != nil {
+		return err
 	}
 	// The path of a socket has at most 107 bytes, so the sockets are named relative to the directory.
 	if err := os.Chdir(dir); err != nil {
@@ -65,36 +70,60 @@ func run(ctx context.Context, dir string, listen netip.AddrPort) (err error) {
 	}
 	defer func() { err = errors.Join(err, l.save()) }()
 
-	engine := execution.New(l.eth.BlockChain(), l.eth.ChainDb())
+	pruner, err := pruning.Open(l.eth.BlockChain(), l.eth.ChainDb())
+	if err != nil {
+		return err
+	}
+	defer pruner.Close()
+	engine := execution.New(l.eth.BlockChain(), l.eth.ChainDb(), pruner)
 	defer engine.Start()()
-	socket, err := serveLegs(engine) // It comes first, so that an engine which answers on its port is whole.
+	socket, err := serveLegs(engine) // The sockets come first, so that an engine which answers on its port is whole.
 	if err != nil {
 		return err
 	}
 	defer socket.Close()
-	if err := l.serve(engine); err != nil {
+	states := &stateServer{library: l, genesis: &genesis, restored: make(chan struct{})}
+	stopStates, err := states.serve()
+	if err != nil {
 		return err
 	}
-	<-ctx.Done()
-	l.stopServing()
-	return nil
+	defer stopStates()
+	if err := l.serve(engine, pruner); err != nil {
+		return err
+	}
+	select {
+	case <-states.restored:
+		return restart()
+	case <-ctx.Done():
+		l.stopServing()
+		return nil
+	}
 }
 
-// serveLegs serves the methods of package engineapi, to this user only.
+// openSocket opens a socket in the working directory, for this user only.
+func openSocket(name string) (net.Listener, error) {
+	if err := os.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	socket, err := net.Listen("unix", name)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Chmod(name, 0o600); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	return socket, nil
+}
+
+// serveLegs serves the methods of package engineapi.
 func serveLegs(engine *execution.Engine) (net.Listener, error) {
 	server := netrpc.NewServer()
 	if err := server.Register(engine); err != nil {
 		return nil, err
 	}
-	if err := os.Remove(engineapi.LegsSocket); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	socket, err := net.Listen("unix", engineapi.LegsSocket)
+	socket, err := openSocket(engineapi.LegsSocket)
 	if err != nil {
 		return nil, err
-	}
-	if err := os.Chmod(engineapi.LegsSocket, 0o600); err != nil {
-		return nil, errors.Join(err, socket.Close())
 	}
 	go func() {
 		for {

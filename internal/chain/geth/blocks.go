@@ -42,7 +42,7 @@ func (c Client) BlockAt(ctx context.Context, numberOrTag any) (id BlockID, err e
 	return id, err
 }
 
-// Import has geth check and store a block whose parent it holds, and makes the block its head.
+// Import has stock geth check and store a block whose parent it holds, and makes the block its head.
 func (c Client) Import(ctx context.Context, b Block) error {
 	h := b.Header
 	payload := object{

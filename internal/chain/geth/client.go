@@ -1,9 +1,9 @@
 // Package geth starts and drives keelhaul-engine, which runs a chain's EVM on go-ethereum's library in a process of its own.
 //
 // Legs and seals go to it over a Unix socket, as package engineapi defines them: feed.go sends the legs, and engine.go the
-// seals. In all else it behaves as geth does. So reads are made, and missed blocks are imported, on the Engine API's port,
-// which needs a JWT: client.go makes those calls, and blocks.go has the methods. command.go prepares the engine's directory
-// and its command line.
+// seals. catchup.go has it execute the blocks that it has missed, and states.go copies its state. In all else it behaves as geth
+// does. So reads are made on the Engine API's port, which needs a JWT: client.go makes those calls, and blocks.go has the
+// methods. command.go prepares the engine's directory and its command line.
 package geth
 
 import (
@@ -172,20 +172,30 @@ func (c Client) PendingLogs(ctx context.Context, from hexutil.Uint64, criteria a
 	return logs, err
 }
 
-// Read calls a method, provided that geth's chain includes a block. One batch makes the check and the call, so both reach
-// the same process.
-func (c Client) Read(ctx context.Context, needs BlockID, method string, params ...any) (json.RawMessage, error) {
-	check, read := newRequest("eth_getHeaderByNumber", needs.Number), newRequest(method, params...)
-	read.ID++
-	var answers [2]answer
-	if err := c.post(ctx, []request{check, read}, &answers); err != nil {
+// ErrPruned is the error of a Read that needs what the engine no longer has.
+var ErrPruned = errors.New("the engine has pruned that")
+
+// Read calls a method, provided that the engine's chain includes a block, and that it has kept enough. One batch makes the call and
+// the checks, so all reach the same process.
+func (c Client) Read(ctx context.Context, needs BlockID, isEnough func(engineapi.Kept) bool, method string, params ...any) (json.RawMessage, error) {
+	batch := [...]request{newRequest("eth_getHeaderByNumber", needs.Number), newRequest(method, params...), newRequest("eth_kept")}
+	for i := range batch {
+		batch[i].ID += i
+	}
+	var answers [len(batch)]answer
+	if err := c.post(ctx, batch, &answers); err != nil {
 		return nil, err
 	}
 	var held BlockID
-	if err := answers[0].decode(check.Method, &held); err != nil || held != needs {
+	var kept engineapi.Kept
+	switch {
+	case answers[2].decode(batch[2].Method, &kept) != nil:
 		return nil, ErrBehind
-	}
-	if answers[1].Error != nil {
+	case !isEnough(kept):
+		return nil, ErrPruned
+	case answers[0].decode(batch[0].Method, &held) != nil || held != needs:
+		return nil, ErrBehind
+	case answers[1].Error != nil:
 		return nil, answers[1].Error
 	}
 	return answers[1].Result, nil

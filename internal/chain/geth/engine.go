@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/chain/engine"
@@ -48,6 +47,8 @@ type Engine struct {
 	logger  *slog.Logger
 	// MaxHistoryBytes is Tuning.EVMHistoryMiB.
 	MaxHistoryBytes int64
+	// Disk may be nil. The engine then prunes nothing, and is rebuilt from the genesis.
+	Disk Disk
 
 	feeder feeder
 	// These are apart from the feeder's link, so that no leg waits behind a whole block, or behind clients' reads.
@@ -118,7 +119,7 @@ func (e *Engine) checkProgress() error {
 	return nil
 }
 
-// CheckRoom returns an error once the chain's blocks have reached their bound.
+// CheckRoom returns an error once the blocks that the node may not prune have reached their bound.
 func (e *Engine) CheckRoom() error {
 	if e.blocks.FirstWithin(e.MaxHistoryBytes) > 0 {
 		return errors.New("its blocks fill tuning.evm_history_mib; raise that here and on the settlement members")
@@ -136,6 +137,9 @@ func (e *Engine) Run(ctx context.Context) {
 	defer e.feeder.link.close()
 	defer others.Wait()
 	others.Go(func() { e.feed(ctx) })
+	if e.Disk != nil {
+		others.Go(func() { e.keepCopy(ctx) })
+	}
 	others.Go(func() {
 		for ; ctx.Err() == nil; rpcclient.Sleep(ctx, pollInterval) {
 			e.unfit.Store(new(cmp.Or(e.checkHead(ctx), e.checkProgress(), e.CheckRoom())))
@@ -188,7 +192,7 @@ func (e *Engine) ExecuteNow(ctx context.Context, order *engine.Order) (*engine.E
 		return nil, err
 	}
 	var sealed engineapi.Sealed
-	wanted := &engineapi.Order{Block: e.blockOf(h, order.Legs), Parent: h.ParentHash, Extra: h.TxRoot[:]}
+	wanted := &engineapi.Order{Block: e.blockOf(h, order.Legs), Parent: h.ParentHash, Extra: h.TxRoot[:], Keep: e.retention()}
 	if err := e.seals.call(ctx, e.Client, engineapi.MethodSeal, wanted, &sealed); err != nil {
 		return nil, err
 	}
@@ -224,77 +228,4 @@ func creditsOf(changes map[common.Address]uint256.Int, legs []blockstore.Leg) (c
 		}
 	}
 	return credits, nil
-}
-
-// catchUp makes a sealed block the engine's head. The engine may be behind, ahead, or on a block that the chain has lost.
-func (e *Engine) catchUp(ctx context.Context, target blockstore.ID) error {
-	head, err := e.Client.BlockAt(ctx, "latest")
-	if err != nil || head.Hash == target.Hash {
-		return err
-	}
-	shared, err := e.lastSharedBlock(ctx, min(promise.BlockNumber(head.Number), target.Number))
-	if err != nil {
-		return err
-	}
-	if err := e.Client.SetHead(ctx, shared.Hash); err != nil {
-		return err
-	}
-	for number := promise.BlockNumber(shared.Number) + 1; number <= target.Number; number++ {
-		b, err := e.readBlock(number)
-		if err != nil {
-			return err
-		}
-		if err := e.Client.Import(ctx, b); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// lastSharedBlock returns the last block, up to that number, that is in both the engine's chain and this one.
-func (e *Engine) lastSharedBlock(ctx context.Context, number promise.BlockNumber) (BlockID, error) {
-	for ; number > 0; number-- {
-		own := e.blocks.Current(number)
-		if own == nil {
-			return BlockID{}, errNotRepaired(number)
-		}
-		if held, err := e.Client.BlockAt(ctx, hexutil.Uint64(number)); err != nil || held.Hash == own.Hash {
-			return held, err
-		}
-	}
-	held, err := e.Client.BlockAt(ctx, hexutil.Uint64(0))
-	if err == nil && held.Hash != evm.GenesisHeader(e.genesis, e.chain).Hash() {
-		err = errors.New("it has another genesis; start it with `keelhaul engine` for this chain")
-	}
-	return held, err
-}
-
-func errNotRepaired(number promise.BlockNumber) error {
-	return fmt.Errorf("it needs block %d: %w", number, errors.New("this node has yet to fetch that from its copies"))
-}
-
-// readBlock reads a sealed block from the log.
-func (e *Engine) readBlock(number promise.BlockNumber) (b Block, err error) {
-	stored := e.blocks.Current(number)
-	if stored == nil {
-		return b, errNotRepaired(number)
-	}
-	var legs []blockstore.Leg
-	var record blockstore.Record
-	for _, part := range stored.Parts {
-		encoded, err := e.blocks.Read(part, nil)
-		if err != nil {
-			return b, err
-		}
-		if record, err = blockstore.Decode(encoded); err != nil {
-			return b, err
-		}
-		if record.Run != nil {
-			legs = append(legs, record.Run.Legs...)
-		}
-	}
-	b.Txs = engine.WithFillers(stored.Header.ChainID, legs, record.Outcome.FillerNonce) // The last record is the seal.
-	b.Withdrawals = stored.Header.Credits(e.genesis).Withdrawals(uint64(number))
-	b.Header, err = evm.Decode(stored.Header.Executed)
-	return b, err
 }

@@ -217,9 +217,6 @@ func (h *History) Oldest() (promise.BlockNumber, error) {
 
 // Earliest returns the first block that has not been pruned, whether or not this node holds it now.
 func (h *History) Earliest() (promise.BlockNumber, error) {
-	if h.Genesis.Chains[h.Chain].IsEVM() {
-		return 0, nil
-	}
 	oldest, err := h.Oldest()
 	if err != nil || oldest <= h.Blocks.Floor() {
 		return oldest, err
@@ -291,7 +288,7 @@ func (h *History) lookUp(hash common.Hash) (p location, found, isSealed bool, er
 		return p, found, isSealed, err
 	}
 	oldest, err := h.Oldest()
-	if err != nil || h.Genesis.Chains[h.Chain].IsEVM() { // Such a chain prunes nothing, and geth has its index.
+	if err != nil || oldest == 0 && h.Genesis.Chains[h.Chain].IsEVM() { // The engine has an index of the older blocks.
 		return p, false, true, err
 	}
 	block, gaps, err := h.Pruned.Find(hash, oldest)

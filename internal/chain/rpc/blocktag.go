@@ -125,7 +125,11 @@ func (a *api) resolve(ctx context.Context, t *blockTag) (number promise.BlockNum
 	case isHead:
 		return head, true, nil
 	case t.name == "earliest":
-		number, err = a.history.Earliest()
+		if number, err = a.history.Earliest(); err == nil && a.geth != nil {
+			var inEngine promise.BlockNumber
+			inEngine, err = a.geth.firstKept(ctx)
+			number = max(number, inEngine)
+		}
 		return number, err == nil, err
 	case t.hash == nil:
 		isShown, err = a.awaitShown(ctx, t.number)

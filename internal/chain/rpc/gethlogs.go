@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain/history"
 	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -111,7 +112,7 @@ func (s *logSearch) add(log json.RawMessage) {
 func (s *logSearch) searchInGeth(ctx context.Context, end promise.BlockNumber) error {
 	filter := s.Filter()
 	filter["fromBlock"], filter["toBlock"] = hexutil.Uint64(s.Next.Block), hexutil.Uint64(end-1)
-	result, err := s.read(ctx, end-1, "eth_getLogs", filter)
+	result, err := s.readBlocks(ctx, s.Next.Block, end-1, "eth_getLogs", filter)
 	if err != nil {
 		return err
 	}
@@ -182,6 +183,9 @@ func (r *gethReads) receiptsOf(ctx context.Context, b *history.Block) (receipts 
 	var all []hexutil.Bytes
 	fairqueue.Wait(ctx, func() { all, err = r.client.Receipts(reading, b.Hash) })
 	if err != nil || uint64(len(all)) != b.Positions() {
+		if first, err := r.firstKept(ctx); err == nil && b.Header.Number < first {
+			return nil, refusal.Pruned.Because("block %d", b.Header.Number)
+		}
 		return nil, r.errGethAway()
 	}
 	var count, bytes uint

@@ -83,14 +83,31 @@ func (a *api) methodsWithGeth(engine *geth.Engine) jsonrpc.Methods {
 // A gethRead calls a method of the engine, on the state after a shown block.
 type gethRead func(ctx context.Context, shown promise.BlockNumber, method string, params ...any) (jsonrpc.Encoded, error)
 
-// read calls a method of a geth that holds a shown block.
+// read calls a method of an engine that holds a shown block, and the state after it.
 func (r *gethReads) read(ctx context.Context, shown promise.BlockNumber, method string, params ...any) (jsonrpc.Encoded, error) {
+	result, err := r.readIf(ctx, shown, func(k engineapi.Kept) bool { return uint64(shown) >= k.States }, method, params...)
+	if errors.Is(err, geth.ErrPruned) {
+		return nil, refusal.Pruned.Because("the state after block %d", shown)
+	}
+	return result, err
+}
+
+// readBlocks calls a method of an engine that holds the blocks from first up to a shown one, but perhaps not their states.
+func (r *gethReads) readBlocks(ctx context.Context, first, shown promise.BlockNumber, method string, params ...any) (jsonrpc.Encoded, error) {
+	result, err := r.readIf(ctx, shown, func(k engineapi.Kept) bool { return shown == 0 || uint64(first) >= k.Blocks }, method, params...)
+	if errors.Is(err, geth.ErrPruned) {
+		return nil, refusal.Pruned.Because("block %d", first)
+	}
+	return result, err
+}
+
+func (r *gethReads) readIf(ctx context.Context, shown promise.BlockNumber, isEnough func(engineapi.Kept) bool, method string, params ...any) (jsonrpc.Encoded, error) {
 	b, err := r.history.Block(shown)
 	if err != nil {
 		return nil, err
 	}
 	return r.pass(ctx, func() (json.RawMessage, error) {
-		return r.client.Read(ctx, geth.BlockID{Number: hexutil.Uint64(shown), Hash: b.Hash}, method, params...)
+		return r.client.Read(ctx, geth.BlockID{Number: hexutil.Uint64(shown), Hash: b.Hash}, isEnough, method, params...)
 	})
 }
 
@@ -103,6 +120,8 @@ func (r *gethReads) pass(ctx context.Context, call func() (json.RawMessage, erro
 	switch {
 	case err == nil:
 		return jsonrpc.Encoded(result), nil
+	case errors.Is(err, geth.ErrPruned):
+		return nil, err
 	case !isAnswer || answered.Code == engineapi.CodeNotReady || answered.Message == "transaction indexing is in progress":
 		return nil, r.errGethAway()
 	case answered.Code == engineapi.CodeTooManyLogs:
@@ -127,17 +146,42 @@ func (r *gethReads) head(ctx context.Context) (promise.BlockNumber, error) {
 	return promise.BlockNumber(head.Number), nil
 }
 
+// firstKept returns the first block that the engine has not pruned.
+func (r *gethReads) firstKept(ctx context.Context) (promise.BlockNumber, error) {
+	ctx, cancel := context.WithTimeout(ctx, engineapi.ReadTimeout)
+	defer cancel()
+	var kept engineapi.Kept
+	var err error
+	if fairqueue.Wait(ctx, func() { kept, err = r.client.Kept(ctx) }); err != nil {
+		return 0, r.errGethAway()
+	}
+	return promise.BlockNumber(kept.Blocks), nil
+}
+
 func (r *gethReads) errGethAway() error {
 	return refusal.Unavailable.Because("the execution client of %s is down, or catching up", r.rules.Name)
 }
 
-// readLatest calls a method that looks for a hash in all shown blocks.
+// readLatest calls a method that looks for a hash in all shown blocks. The engine does not know the blocks that it has pruned,
+// so this node's index must confirm a null.
 func (r *gethReads) readLatest(ctx context.Context, method string, hash common.Hash) (jsonrpc.Encoded, error) {
 	h, err := r.heads()
 	if err != nil {
 		return nil, err
 	}
-	return r.read(ctx, h.latest, method, hash)
+	var first promise.BlockNumber
+	isEnough := func(k engineapi.Kept) bool { first = promise.BlockNumber(k.Blocks); return true }
+	result, err := r.readIf(ctx, h.latest, isEnough, method, hash)
+	if err != nil || first == 0 {
+		return result, err
+	}
+	switch place, found, err := r.history.Find(hash); {
+	case found && place.Block < first:
+		return nil, refusal.Pruned.Because("block %d", place.Block)
+	case string(result) == "null":
+		return result, err
+	}
+	return result, nil
 }
 
 // withBlock returns the parameters of a call, with a block's number in place of the one at that index.
@@ -207,7 +251,7 @@ func (r *gethReads) ofBlock(name string) jsonrpc.Method {
 		if err != nil || !isShown {
 			return nil, err
 		}
-		return r.read(ctx, number, name, withBlock(p, 0, number)...)
+		return r.readBlocks(ctx, number, number, name, withBlock(p, 0, number)...)
 	}
 }
 

@@ -36,7 +36,7 @@ func callMockGeth(ctx context.Context, t *testing.T, isPaused bool, answer func(
 			fmt.Fprint(w, `{"result":{"number":"0x0"}}`)
 			return
 		}
-		fmt.Fprintf(w, `[{"result":{"number":"0x0","hash":"%s"}},{%s}]`, block.Hash.Hex(), answer(r.Context()))
+		fmt.Fprintf(w, `[{"result":{"number":"0x0","hash":"%s"}},{%s},{"result":{}}]`, block.Hash.Hex(), answer(r.Context()))
 	}))
 	defer server.Close()
 	reads.client = geth.Client{URL: server.URL, JWTFile: os.DevNull}

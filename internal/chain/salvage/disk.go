@@ -25,6 +25,7 @@ type StoppedDisk struct {
 	dir            string
 	checkpointPath string // empty if there is no intact checkpoint
 	blocks         *blockstore.Store
+	state          *copies.StateFile
 	log            *disk.Log // nil in a copy
 	// received has the acknowledged legs, which a power cut may have taken from the log.
 	received []*protocol.Legs
@@ -38,7 +39,7 @@ const noLimit = ^promise.BlockNumber(0)
 func OpenStopped(fsys disk.FS, g *genesis.Genesis, chain int, dir string) (*StoppedDisk, error) {
 	options := disk.Options{FS: fsys, ReadOnly: true, KeepHoles: true}
 	d := &StoppedDisk{fsys: fsys, dir: dir, limit: noLimit, blocks: blockstore.New(g, filepath.Join(dir, copies.BlocksDir), options)}
-	d.Saved.Final = protocol.GenesisHeader(g, chain)
+	d.Saved.Final, d.state = protocol.GenesisHeader(g, chain), copies.NewStateFile(fsys, dir)
 	for _, name := range []string{store.Version1CheckpointFile, copies.CheckpointFile} {
 		path := filepath.Join(dir, name)
 		err := disk.ReadFileOn(fsys, path, func(in *bufio.Reader) error { return wire.ReadRLP(in, &d.Saved) })
@@ -57,7 +58,7 @@ func OpenStopped(fsys disk.FS, g *genesis.Genesis, chain int, dir string) (*Stop
 	}
 	var err error
 	d.received, err = store.ReadReceived(dir, options)
-	if err := errors.Join(d.blocks.Load(), d.blocks.Err(), err); err != nil {
+	if err := errors.Join(d.blocks.Load(), d.blocks.Err(), d.state.Load(), err); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil

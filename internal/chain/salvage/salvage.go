@@ -54,10 +54,13 @@ type Remains struct {
 	proven promise.BlockNumber
 	// sealedHere has the log records of the blocks that only the salvage has sealed.
 	sealedHere map[blockstore.ID][][]byte
+	// engineState is the copy from which an EVM chain's engine can reach the head, or nil.
+	engineState *copies.StateFile
 }
 
 // Run returns the remains. Every block after a checkpoint is executed again, and must give its header. An EVM chain's
-// engine is rebuilt from block 1, so such a chain ends before the first block that no disk has.
+// engine is rebuilt from block 1, or from a copy of its state. So such a chain ends before the first block after that which no
+// disk has.
 func (s Salvage) Run() (*Remains, error) {
 	empty := &StoppedDisk{Saved: machine.Checkpoint{Final: protocol.GenesisHeader(s.Genesis, s.Chain)}}
 	bases := slices.DeleteFunc(append(slices.Clone(s.Disks), empty), func(d *StoppedDisk) bool {
@@ -78,16 +81,16 @@ func (s Salvage) Run() (*Remains, error) {
 			continue
 		}
 		r := &Remains{Salvage: s, state: state, proven: base.Saved.Final.Number, sealedHere: map[blockstore.ID][][]byte{}}
+		if err == nil {
+			err = r.executeUpTo(head)
+		}
 		var missing promise.BlockNumber
 		if err == nil && s.Genesis.Chains[s.Chain].IsEVM() {
-			missing, err = r.lastMissing()
+			missing, err = r.findEngineState()
 		}
 		if err == nil && missing > 0 {
 			bases = slices.DeleteFunc(bases, func(d *StoppedDisk) bool { return d.Saved.Final.Number >= missing })
 			continue
-		}
-		if err == nil {
-			err = r.executeUpTo(head)
 		}
 		switch {
 		case errors.Is(err, blockstore.ErrDamaged): // That block is a hole now.
@@ -99,18 +102,6 @@ func (s Salvage) Run() (*Remains, error) {
 			return r, nil
 		}
 	}
-}
-
-// lastMissing returns the last block up to the state's that is intact on no disk, or 0.
-func (r *Remains) lastMissing() (promise.BlockNumber, error) {
-	wanted := r.state.LastFinal()
-	err := r.walk(1, func(id blockstore.ID, _ [][]byte) error {
-		if id.Number == wanted {
-			wanted--
-		}
-		return nil
-	})
-	return wanted, err
 }
 
 func (s *Salvage) idOf(h *protocol.Header) blockstore.ID {
@@ -394,7 +385,7 @@ func (r *Remains) Write(fsys disk.FS, dir string, retainBytes int64) error {
 		return err
 	}
 	blocks := blockstore.New(r.Genesis, filepath.Join(dir, copies.BlocksDir), salvageOptions(fsys, retainBytes))
-	if err := errors.Join(r.walk(1, blocks.Add), r.writeIndex(fsys, dir, blocks), blocks.Sync(), blocks.Close()); err != nil {
+	if err := errors.Join(r.walk(1, blocks.Add), r.writeIndex(fsys, dir, blocks), blocks.Sync(), blocks.Close(), r.writeEngineState(fsys, dir)); err != nil {
 		return err
 	}
 	return disk.WriteFileOn(fsys, filepath.Join(dir, copies.CheckpointFile), r.state.FromHead().Checkpoint(0).Write)

@@ -68,6 +68,12 @@ type Store struct {
 	attestation *proofFile[protocol.Attestation]
 	voucher     *proofFile[protocol.Voucher]
 
+	// state.go has what these do for an EVM chain.
+	state        *copies.StateFile
+	isArchive    bool
+	copiesStates atomic.Bool   // whether release 6 is in force
+	wantedFloor  atomic.Uint64 // the first block that the tuning would keep
+
 	waiting atomic.Pointer[func()] // the callback for the next fsync
 	wake    chan struct{}          // wakes the goroutine that fsyncs
 	// jobs has room for one checkpoint and one rebuild. There are never more, so a send never blocks.
@@ -102,6 +108,10 @@ func Open(n *node.Node, chain int) (*Store, *machine.State, error) {
 		jobs:  make(chan func(context.Context) error, 2),
 	}
 	d.Pages = d.newPages()
+	d.state, d.isArchive = copies.NewStateFile(disk.OS, n.DataDir), isArchive(n.DataDir)
+	if err := d.state.Load(); err != nil {
+		return nil, nil, err
+	}
 	d.attestation = loadProof[protocol.Attestation](n.DataDir, "attestation")
 	d.voucher = loadProof[protocol.Voucher](n.DataDir, "voucher")
 	var state *machine.State
@@ -247,6 +257,7 @@ func (d *Store) Start() (stop func() error) {
 func (d *Store) Follow(now time.Time, c *machine.Chain) {
 	d.voucher.newest.Store(c.NewestVoucher())
 	d.compresses = c.Release() >= genesis.Release6
+	d.copiesStates.Store(c.Release() >= genesis.Release6)
 	if s := c.State(); s != nil {
 		d.noteFinal(c.SettlementHeight(), s.FinalID())
 		d.checkpointIfDue(now, s)
@@ -274,7 +285,7 @@ func (d *Store) Publish(p copies.Progress) {
 	if saved := d.saved.Load(); saved.bytes > 0 {
 		p.Checkpoint = saved.block
 	}
-	p.FirstKept = d.History.Kept.Block()
+	p.FirstKept, p.State = d.History.Kept.Block(), d.state.Block().Number
 	d.feed.Publish(p)
 }
 
@@ -288,19 +299,21 @@ func (d *Store) indexAndPrune() (err error) {
 		maxAge := uint64(network.Tuning.RetainFor.Milliseconds() / network.Genesis.SettlementBlockMs)
 		expired, err = d.ages.advance(*mark, maxAge)
 	}
+	floor := d.floorAfter(expired)
+	d.wantedFloor.Store(uint64(floor))
 	if d.keepsAllBlocks() {
+		if d.Blocks.Oldest() > 1 { // The engine may lack the old blocks too, and so their index.
+			expired = 0
+		}
 		return errors.Join(err, d.History.IndexFrom(min(expired+1, d.saved.Load().block)))
 	}
-	floor := d.floorAfter(expired)
+	floor = d.floorForEngine(floor)
 	final := prunedindex.Span{End: max(floor, d.saved.Load().block)}
 	if err := errors.Join(err, d.History.Pruned.Cover(d.Blocks, final, floor)); err != nil {
 		return err
 	}
 	return d.History.Prune(floor)
 }
-
-// keepsAllBlocks reports whether the chain has an EVM. A geth that has lost its disk needs every block again.
-func (d *Store) keepsAllBlocks() bool { return d.node.Net.Current().Chains[d.chain].IsEVM() }
 
 // floorAfter returns the first block to keep, if those up to expired are too old.
 func (d *Store) floorAfter(expired promise.BlockNumber) promise.BlockNumber {

@@ -21,6 +21,7 @@ func (d *Store) transfers(ctx context.Context) map[string]func(argument []byte, 
 			return err
 		},
 		protocol.PrunedTables: d.serveIndex,
+		protocol.EngineState:  d.state.Serve,
 		protocol.OldBlocks:    func(argument []byte, w io.Writer) error { return copies.ServeOldBlocks(d.Blocks, argument, w) },
 		protocol.ChainCheckpoint: func(_ []byte, w io.Writer) error {
 			saved := d.saved.Load()

@@ -42,4 +42,7 @@ const (
 	// ChainCheckpoint names the transfer in which a chain gives a keeper its checkpoint, or a keeper gives it back. A
 	// keeper that has none sends nothing.
 	ChainCheckpoint = "chain-checkpoint"
+	// EngineState names the transfer in which an EVM chain gives a keeper the copy of its engine's state, or a keeper gives it back.
+	// A node that has none sends nothing.
+	EngineState = "engine-state"
 )

@@ -30,10 +30,11 @@ const (
 
 // A Manifest says what a copy should hold. It ends each batch of the feed, after an empty item.
 type Manifest struct {
-	Final      blockstore.ID       `pb:"1"` // the last final block
-	Oldest     promise.BlockNumber `pb:"2"` // the first block that the chain has
-	Floor      promise.BlockNumber `pb:"3"` // the chain has pruned the blocks before it, as opposed to lost them
-	Checkpoint promise.BlockNumber `pb:"4"` // the block of the chain's checkpoint, or 0
+	Final      blockstore.ID       `pb:"1"`   // the last final block
+	Oldest     promise.BlockNumber `pb:"2"`   // the first block that the chain has
+	Floor      promise.BlockNumber `pb:"3"`   // the chain has pruned the blocks before it, as opposed to lost them
+	Checkpoint promise.BlockNumber `pb:"4"`   // the block of the chain's checkpoint, or 0
+	State      promise.BlockNumber `pb:"650"` // the block of its StateFile, or 0
 }
 
 // Progress is what a Feed must know of its chain.
@@ -43,6 +44,7 @@ type Progress struct {
 	Final      blockstore.ID
 	Sealed     promise.BlockNumber
 	Checkpoint promise.BlockNumber // as in Manifest
+	State      promise.BlockNumber // as in Manifest
 	FirstKept  promise.BlockNumber // as in blockstore.FirstKept
 }
 
@@ -121,7 +123,7 @@ func (s *subscriber) interval() time.Duration {
 func (s *subscriber) sendBatch(p Progress) (hasMore bool, err error) {
 	var manifest Manifest
 	if store := s.feed.store; p.Generation > 0 {
-		manifest = Manifest{p.Final, store.Oldest(), max(store.Floor(), min(p.FirstKept, store.Oldest())), p.Checkpoint}
+		manifest = Manifest{p.Final, store.Oldest(), max(store.Floor(), min(p.FirstKept, store.Oldest())), p.Checkpoint, p.State}
 		s.seek(p)
 		if hasMore, err = s.sendRecords(p); err != nil {
 			return false, err

@@ -56,6 +56,7 @@ var keeperTransfers = map[string]func(*Keeper, []byte, io.Writer) error{
 	protocol.OldestCopied:    (*Keeper).ServeOldest,
 	protocol.CopiedBefore:    (*Keeper).ServeLastBefore,
 	protocol.ChainCheckpoint: (*Keeper).ServeCheckpoint,
+	protocol.EngineState:     (*Keeper).ServeState,
 }
 
 // A Record returns the last final block of each chain, or nil while its node has not caught up. Any goroutine may call it.

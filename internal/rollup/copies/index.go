@@ -14,17 +14,9 @@ import (
 
 // A keeper has an index of pruned blocks, as its chain has, so that the loss of one disk makes no transaction look unknown.
 
-// prunes reports whether the chain has no EVM. Only all its blocks give an EVM chain's contracts and their storage.
-func (k *Keeper) prunes() bool {
-	chain := k.Genesis.ChainByName(k.Chain)
-	return chain < 0 || !k.Genesis.Chains[chain].IsEVM()
-}
-
 // completeIndex follows a repair of the blocks from first to final, and asks the same peers about the earlier ones.
 func (k *Keeper) completeIndex(ctx context.Context, fetch Fetch, peers []string, first promise.BlockNumber, final blockstore.ID) error {
-	if k.repaired.Store(&final); !k.prunes() {
-		return nil
-	}
+	k.repaired.Store(&final)
 	return OwnDisk(k.index.Fill(ctx, fetch, peers, first))
 }
 

@@ -69,6 +69,7 @@ type Keeper struct {
 	store      *blockstore.Store
 	index      *prunedindex.Index // nil until isLoaded
 	kept       blockstore.FirstKept
+	state      *StateFile
 	feeders    *feeders
 	outages    outageWatch
 	slackBytes int64 // unprunableBytes, except in tests
@@ -92,6 +93,7 @@ func NewKeeper(c Config) *Keeper {
 	options.MaxSyncDelay = maxSyncDelay
 	k := &Keeper{Config: c, store: blockstore.New(c.Genesis, filepath.Join(c.Dir, BlocksDir), options)}
 	k.slackBytes, k.feeders = unprunableBytes, newFeeders(c.Chain)
+	k.state = NewStateFile(disk.OS, c.Dir)
 	k.manifest.Store(new(Manifest))
 	return k
 }
@@ -186,7 +188,7 @@ func (k *Keeper) load() error {
 	}
 	k.checkpoint.Store(uint64(head.Final.Number))
 	k.kept.Load(k.Dir)
-	if err = k.store.Load(); err == nil {
+	if err = errors.Join(k.store.Load(), k.state.Load()); err == nil {
 		k.index, err = prunedindex.Open(disk.OS, k.Dir, k.Tuning.IndexBytes())
 	}
 	k.isLoaded.Store(err == nil)
@@ -207,6 +209,9 @@ func (k *Keeper) complete(ctx context.Context, repairer *Repairer, log *disk.Log
 			err = k.fetchFromFeeder(ctx, k.Chain, protocol.ChainCheckpoint, nil, read)
 		}
 	}
+	if m.State > k.state.Block().Number {
+		err = errors.Join(err, k.fetchState(ctx, k.fetchFromFeeder, k.Chain))
+	}
 	if k.isFull.Load() {
 		return err
 	}
@@ -222,7 +227,7 @@ func (k *Keeper) complete(ctx context.Context, repairer *Repairer, log *disk.Log
 
 // canRebuild reports whether the copy has every block from its checkpoint, or else from the genesis, up to a final one.
 func (k *Keeper) canRebuild(final promise.BlockNumber) bool {
-	checkpoint, losses := promise.BlockNumber(k.checkpoint.Load()), k.store.Losses()
+	checkpoint, losses := k.firstNeeded(), k.store.Losses()
 	u := &k.unbroken
 	if u.after != checkpoint || u.losses != losses {
 		*u = unbrokenBlocks{after: checkpoint, last: checkpoint, losses: losses}
@@ -291,7 +296,7 @@ type peerReader struct {
 func (r *peerReader) Read(p []byte) (int, error) {
 	n, err := r.in.Read(p)
 	if r.left -= int64(n); r.left < 0 {
-		err = errors.New("the checkpoint is larger than tuning.max_accounts allows")
+		err = errors.New("it is too large; for a checkpoint, raise tuning.max_accounts")
 	}
 	if !errors.Is(err, io.EOF) {
 		r.failed = err
@@ -302,12 +307,11 @@ func (r *peerReader) Read(p []byte) (int, error) {
 // prune frees what the chain has pruned, and more if the chain retains far more than this node's RetainMiB. It never
 // frees what a rebuild needs. If the copy exceeds its bound all the same, it refuses the feed.
 func (k *Keeper) prune(context.Context) error {
-	maxBytes, floor := k.Tuning.EVMHistoryMiB<<20+k.slackBytes, promise.BlockNumber(0)
-	if k.prunes() {
-		maxBytes = k.Tuning.RetainMiB<<20 + k.slackBytes
-		floor = max(k.manifest.Load().Floor, k.store.FirstWithin(maxBytes))
+	maxBytes := k.Tuning.RetainMiB<<20 + k.slackBytes
+	err := k.indexAndPrune(min(max(k.manifest.Load().Floor, k.store.FirstWithin(maxBytes)), k.firstNeeded()))
+	if k.isEVM() {
+		maxBytes = max(maxBytes, k.Tuning.EVMHistoryMiB<<20+k.slackBytes)
 	}
-	err := k.indexAndPrune(min(floor, promise.BlockNumber(k.checkpoint.Load())))
 	isFull := k.store.Size() > maxBytes+k.slackBytes
 	if wasFull := k.isFull.Swap(isFull); isFull && !wasFull {
 		k.Logger.Error("a chain's copy is full, and takes no blocks; give all nodes the same tuning.retain_mib",

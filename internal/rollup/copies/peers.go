@@ -56,7 +56,7 @@ func (p *peerCopier) completeIfDue(ctx context.Context) error {
 			}
 			return p.saveCheckpoint(ctx, in, p.log)
 		}
-		silence = errors.Join(silence, p.fetch(ctx, peer, protocol.ChainCheckpoint, nil, read))
+		silence = errors.Join(silence, p.fetch(ctx, peer, protocol.ChainCheckpoint, nil, read), p.fetchState(ctx, p.fetch, peer))
 	}
 	p.hasAskedInVain.Store(!p.proveWhole(final.Number) && silence == nil)
 	return silence

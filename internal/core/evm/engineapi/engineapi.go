@@ -30,7 +30,8 @@ const (
 	MethodAwait = "Engine.Await"
 	// MethodResults takes some promise.Leg, and returns an api.EarlyResult for each, once it knows one or after ResultsWait.
 	MethodResults = "Engine.Results"
-	// MethodSeal takes an Order, stores its block as the engine's head, and returns a Sealed.
+	// MethodSeal takes an Order, stores its block as the engine's head, and returns a Sealed. The parent may be the head or any
+	// ancestor of it whose state is kept.
 	MethodSeal = "Engine.Seal"
 )
 
@@ -96,6 +97,7 @@ type Order struct {
 	Block
 	Parent common.Hash
 	Extra  []byte
+	Keep   Retention
 }
 
 // Sealed is the result of an Order.

@@ -1,0 +1,152 @@
+package evm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/copies"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A tally is a network whose chain Quay has a contract that counts its calls.
+type tally struct {
+	*harness.Network
+	t        *testing.T
+	user     person
+	contract common.Address
+	calls    int64
+}
+
+// tallyFactoryInput makes the deployment factory create that contract.
+var tallyFactoryInput = append(make([]byte, common.HashLength), common.FromHex("66"+"5f546001015f55"+"5f5260076019f3")...)
+
+var factory = common.HexToAddress("0x4e59b44847b379578588920cA78FbF26c0B4956C")
+
+func startTally(t *testing.T, tuning func(*config.Tuning)) *tally {
+	harness.LinkGeth(t, harness.Binary)
+	n := &tally{t: t, user: newPerson("user")}
+	n.contract = crypto.CreateAddress2(factory, common.Hash{}, crypto.Keccak256(tallyFactoryInput[common.HashLength:]))
+	n.Network = harness.Start(t, devnet.Options{EVM: []string{"quay"}, Gateways: 1, Tuning: tuning, Genesis: func(g *genesis.Genesis) {
+		g.Chains = g.Chains[g.ChainByName("quay"):][:2]
+		g.SlotMs, g.SettlementBlockMs, g.GraceBlocks = 1000, 250, 120
+		g.Alloc = map[common.Address]*uint256.Int{n.user.address: genesis.Ether(10)}
+	}})
+	return n
+}
+
+// send has a call promised, does something while that is open, and returns its leg once it is honored.
+func (n *tally) send(to common.Address, data []byte, meanwhile func()) promise.Leg {
+	n.t.Helper()
+	c, err := client.Dial(n.t.Context(), n.Gateway(0))
+	must(n.t, err)
+	var receipt *promise.Receipt
+	sender := c.Pipeline(n.t.Context(), n.user.key)
+	harness.Eventually(n.t, "quay gives a promise", func() (err error) {
+		receipt, err = sender.Send(client.Options{}, client.Call{Chain: "quay", To: to, Data: data, Gas: 90_000}).Wait()
+		return err
+	})
+	meanwhile()
+	verdict, err := c.WaitVerdict(n.t.Context(), receipt)
+	if must(n.t, err); verdict.Status != client.Honored {
+		n.t.Fatalf("the promise is %s", verdict.Status)
+	}
+	return receipt.Promise.Legs[0]
+}
+
+// count calls the contract, and checks that it has counted every call.
+func (n *tally) count(meanwhile func()) {
+	n.t.Helper()
+	n.send(n.contract, nil, meanwhile)
+	n.calls++
+	harness.Eventually(n.t, "the count can be read", func() error {
+		var count common.Hash
+		err := jsonrpc.Call(n.t.Context(), quayURL(n.Network), &count, "eth_getStorageAt", n.contract, "0x0", "latest")
+		if err == nil && count != common.BigToHash(big.NewInt(n.calls)) {
+			n.t.Fatalf("the count is %s after %d calls", count, n.calls)
+		}
+		return err
+	})
+}
+
+func (n *tally) wipe(targets ...string) {
+	var undos []func(context.Context) error
+	for _, target := range targets {
+		_, undo, err := n.Inject(n.t.Context(), devnet.Fault{Do: "wipe", Target: target})
+		must(n.t, err)
+		undos = append(undos, undo)
+	}
+	for _, undo := range undos {
+		must(n.t, undo(n.t.Context()))
+	}
+}
+
+// TestAChainThatHasPrunedKeepsItsContracts waits until no disk has the block that made a contract. Then it takes the engine's disk,
+// then the node's too, and then every disk but a backup.
+// Guarantees: G42, G56.
+func TestAChainThatHasPrunedKeepsItsContracts(t *testing.T) {
+	t.Parallel()
+	n := startTally(t, func(u *config.Tuning) { u.RetainFor = 4 * time.Second })
+	creation := n.send(factory, tallyFactoryInput, func() {})
+	wantPruned := func() {
+		t.Helper()
+		for method, params := range map[string][]any{
+			"eth_getTransactionReceipt": {creation.TxHash}, "eth_getCode": {n.contract, hexutil.Uint64(creation.BlockNumber)},
+		} {
+			harness.Eventually(t, method+" is refused", func() error {
+				var answer any
+				err := jsonrpc.Call(t.Context(), quayURL(n.Network), &answer, method, params...)
+				if err == nil && (answer == nil || answer == "0x") {
+					t.Fatalf("%s denies the contract", method)
+				}
+				if errors.Is(err, refusal.Pruned) {
+					return nil
+				}
+				return fmt.Errorf("it gives %v, and %w", answer, err)
+			})
+		}
+	}
+	n.count(func() {})
+	wantPruned()
+	for _, member := range n.Config.Names(config.Settlement) {
+		harness.Eventually(t, member+" prunes its copy", func() error {
+			if first := blockstore.ReadFirstKept(disk.OS, copies.Dir(devnet.DataDir(n.Dir, member), "quay")); first <= creation.BlockNumber {
+				return fmt.Errorf("it keeps block %d", first)
+			}
+			return nil
+		})
+	}
+	engine := devnet.EngineName("quay")
+	n.count(func() { n.wipe(engine) })
+	n.count(func() { n.wipe("quay", engine) })
+	wantPruned()
+
+	backup := filepath.Join(t.TempDir(), "backup")
+	run(t, harness.Binary, "backup", "--dir", n.Dir, "--out", backup)
+	must(t, errors.Join(n.Stop(), os.RemoveAll(devnet.DataDir(n.Dir, ""))))
+	run(t, harness.Binary, "recover", "apply", "--dir", n.Dir, "--successor", "--lose-chain-blocks", backup)
+	successor, err := devnet.Up(t.Context(), devnet.Options{Dir: n.Dir, Binary: harness.Binary})
+	must(t, err)
+	defer successor.Stop()
+	n.Network = &harness.Network{Network: successor, Dir: n.Dir}
+	n.count(func() {})
+}

@@ -1,0 +1,83 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/keelhaul/keelhaul/internal/chain/machine"
+	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/copies"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// This file has what an EVM chain's disk does for its engine. It implements geth.Disk.
+
+// archiveFile marks the directory of a node that prunes nothing.
+const archiveFile = "chain-archive"
+
+// KeepForGood makes an EVM chain's node, and its engine, keep every block and state from now on.
+func KeepForGood(dir string) error {
+	return disk.WriteFile(filepath.Join(dir, archiveFile), func(io.Writer) error { return nil })
+}
+
+func isArchive(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, archiveFile))
+	return !errors.Is(err, os.ErrNotExist) // Pruning cannot be undone.
+}
+
+func (d *Store) isEVM() bool { return d.node.Net.Current().Chains[d.chain].IsEVM() }
+
+// keepsAllBlocks reports whether an EVM chain's node is an archive, or must keep the disks that release 5 needs.
+func (d *Store) keepsAllBlocks() bool { return d.isEVM() && (d.IsArchive() || !d.copiesStates.Load()) }
+
+// IsArchive implements geth.Disk.
+func (d *Store) IsArchive() bool { return d.isArchive }
+
+// State implements geth.Disk.
+func (d *Store) State() *copies.StateFile { return d.state }
+
+// StateWanted implements geth.Disk.
+func (d *Store) StateWanted() (final blockstore.ID, holdsUpPruning bool) {
+	if !d.copiesStates.Load() {
+		return final, false
+	}
+	wanted := promise.BlockNumber(d.wantedFloor.Load()) // The keepers prune even if an archive does not.
+	if d.History.IsRepaired() {
+		oldest, _ := d.History.Oldest() // A failure of the disk stops the node.
+		wanted = max(wanted, oldest)
+	}
+	return *d.final.Load(), wanted > max(1, d.state.Block().Number)
+}
+
+// FetchState implements geth.Disk.
+func (d *Store) FetchState(ctx context.Context, isWanted func(blockstore.ID) bool) (err error) {
+	had := d.state.Block()
+	for _, keeper := range machine.KeepersOf(d.node.Net.CurrentTopology()) {
+		if err = errors.Join(err, d.state.Fetch(ctx, d.fetch, keeper, isWanted)); d.state.Block() != had {
+			return nil
+		}
+	}
+	return err
+}
+
+// Retention implements geth.Disk.
+func (d *Store) Retention() engineapi.Retention {
+	if d.keepsAllBlocks() {
+		return engineapi.Retention{}
+	}
+	const spareShare = 10
+	return engineapi.Retention{FirstBlock: uint64(d.Blocks.Floor()), SpareBytes: uint64(d.RetainBytes() / spareShare)}
+}
+
+// floorForEngine lowers a floor to the blocks that a lost engine would need.
+func (d *Store) floorForEngine(floor promise.BlockNumber) promise.BlockNumber {
+	if !d.isEVM() {
+		return floor
+	}
+	return min(floor, d.state.Block().Number)
+}
