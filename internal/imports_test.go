@@ -60,6 +60,7 @@ var (
 		"internal/core/genesis",
 		"internal/core/refusal",
 		"internal/platform/batchcrypto/keccak",
+		"internal/platform/fasthex",
 		"internal/platform/jsonrpc/rpcclient",
 	}
 

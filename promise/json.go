@@ -2,7 +2,6 @@ package promise
 
 import (
 	"bytes"
-	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"math/bits"
@@ -13,6 +12,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/holiman/uint256"
 	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/platform/fasthex"
 )
 
 // MarshalJSON returns the receipt as a gateway sends it.
@@ -79,7 +80,7 @@ func appendAmount(b []byte, prefix string, n *uint256.Int) []byte {
 }
 
 func appendData(b []byte, prefix string, data []byte) []byte {
-	return append(hex.AppendEncode(append(append(b, prefix...), `"0x`...), data), '"')
+	return append(fasthex.AppendEncode(append(append(b, prefix...), `"0x`...), data), '"')
 }
 
 // FromJSON is UnmarshalJSON for a value that is already parsed. The receipt keeps no reference to v.
@@ -169,12 +170,7 @@ func (in *jsonReader) quantity(object *fastjson.Value, name string, bits int) ui
 // data reads a hex string that must have exactly as many bytes as into.
 func (in *jsonReader) data(v *fastjson.Value, name string, into []byte) {
 	text := v.GetStringBytes()
-	ok := len(text) == 2+2*len(into) && string(text[:2]) == "0x"
-	if ok {
-		_, err := hex.Decode(into, text[2:])
-		ok = err == nil
-	}
-	in.require(ok, name)
+	in.require(len(text) >= 2 && string(text[:2]) == "0x" && fasthex.Decode(into, text[2:]), name)
 }
 
 // list reads an array that may have at most limit items.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/hex"
 	"encoding/json"
 	"iter"
 	"slices"
@@ -17,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/fasthex"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -53,7 +53,7 @@ func (a *api) appendHashes(text []byte, b *history.Block) ([]byte, error) {
 	text = slices.Grow(text, len(hashes)*(len(`"0x",`)+2*common.HashLength)+len("]}"))
 	for i := range hashes {
 		text = append(text, `"0x`...)
-		text = hex.AppendEncode(text, hashes[i][:])
+		text = fasthex.AppendEncode(text, hashes[i][:])
 		text = append(text, `",`...)
 	}
 	return text, err

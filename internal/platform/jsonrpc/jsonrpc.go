@@ -9,16 +9,17 @@ package jsonrpc
 
 import (
 	"context"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"net/http"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fasthex"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/poll"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
@@ -164,6 +165,7 @@ func AppendBytes(b []byte, v *fastjson.Value) (data []byte, ok bool) {
 	if len(text) < 2 || string(text[:2]) != "0x" {
 		return nil, false
 	}
-	data, err := hex.AppendDecode(b, text[2:])
-	return data, err == nil
+	size := len(text)/2 - 1
+	data = slices.Grow(b, size)[:len(b)+size]
+	return data, fasthex.Decode(data[len(b):], text[2:])
 }

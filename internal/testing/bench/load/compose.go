@@ -2,7 +2,6 @@ package load
 
 import (
 	"encoding/binary"
-	"encoding/hex"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -15,6 +14,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/platform/batchcrypto/keccak"
+	"github.com/keelhaul/keelhaul/internal/platform/fasthex"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -138,7 +138,7 @@ func (g *Generator) compose(requests ...*request) {
 			raw = raw[:len(raw)-1]
 		}
 		r.Legs[r.index].Bytes = uint32(len(raw))
-		r.call = append(hex.AppendEncode(append(r.call, `"0x`...), raw), `",`...)
+		r.call = append(fasthex.AppendEncode(append(r.call, `"0x`...), raw), `",`...)
 		return raw
 	})
 	for i, r := range s.legs {
