@@ -98,7 +98,7 @@ func (s *sponges) sumAll(sums []common.Hash, message func(int, []byte) []byte) {
 		if activeBackend == backendAVX512 {
 			absorbAVX512(s.state, &blocks, continuing)
 		} else {
-			s.state.absorbAVX2(&blocks, continuing)
+			s.state.absorbAVX2(blocks, continuing)
 		}
 		for i := range inUse {
 			if l := &s.lanes[i]; blocks[i] != nil && len(l.unread) == 0 {
@@ -109,40 +109,27 @@ func (s *sponges) sumAll(sums []common.Hash, message func(int, []byte) []byte) {
 	}
 }
 
-// absorbAVX2 does what absorbAVX512 does, in the first four lanes.
-func (s *state) absorbAVX2(blocks *[lanes]*[rate]byte, continuing uint8) {
-	for lane, block := range blocks[:lanes/2] {
-		if block == nil {
-			continue
+// absorbAVX2 does what absorbAVX512 does, in the first four lanes. Idle lanes absorb zeros.
+func (s *state) absorbAVX2(blocks [lanes]*[rate]byte, continuing uint8) {
+	var kept [lanes / 2]uint64
+	for lane := range kept {
+		kept[lane] = -uint64(continuing >> lane & 1)
+		if blocks[lane] == nil {
+			blocks[lane] = &zeros
 		}
-		if continuing&(1<<lane) == 0 {
-			s.reset(lane)
-		}
-		s.mixIn(lane, block)
 	}
+	mixInAVX2(s, &blocks, &kept)
 	permuteAVX2(s)
 }
 
+var zeros [rate]byte
+
 // pad appends the original Keccak padding, which Ethereum uses and which differs from that of SHA-3.
 func pad(message []byte) []byte {
-	var zeros [rate]byte
 	padded := append(message, zeros[len(message)%rate:]...)
 	padded[len(message)] |= 0x01
 	padded[len(padded)-1] |= 0x80
 	return padded
-}
-
-func (s *state) reset(lane int) {
-	for word := range s {
-		s[word][lane] = 0
-	}
-}
-
-// mixIn XORs a block into one lane's sponge.
-func (s *state) mixIn(lane int, block *[rate]byte) {
-	for word := range rate / 8 {
-		s[word][lane] ^= binary.LittleEndian.Uint64(block[8*word : 8*word+8])
-	}
 }
 
 // squeeze reads the hash from one lane's sponge.

@@ -32,6 +32,11 @@ var roundConstants = [24]uint64{
 //go:noescape
 func absorbAVX512(s *state, blocks *[lanes]*[rate]byte, continuing uint8)
 
+// mixInAVX2 keeps those bits of each of the first four lanes that are set in kept, and XORs the lane's block into it.
+//
+//go:noescape
+func mixInAVX2(s *state, blocks *[lanes]*[rate]byte, kept *[lanes / 2]uint64)
+
 // permuteAVX2 permutes the first four lanes.
 //
 //go:noescape

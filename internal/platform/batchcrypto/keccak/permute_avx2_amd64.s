@@ -24,6 +24,34 @@
 // CHI writes row y from Y0 to Y4.
 #define CHI(y) MIX(5*y, Y0, Y1, Y2); MIX(5*y+1, Y1, Y2, Y3); MIX(5*y+2, Y2, Y3, Y4); MIX(5*y+3, Y3, Y4, Y0); MIX(5*y+4, Y4, Y0, Y1)
 
+// KEEP masks word i of the states with Y15. UPDATE also XORs a register into it.
+#define KEEP(i) VPAND AT(i, DI), Y15, Y14; VMOVDQU Y14, AT(i, DI)
+#define UPDATE(i, words) VPAND AT(i, DI), Y15, Y14; VPXOR words, Y14, Y14; VMOVDQU Y14, AT(i, DI)
+
+// LOAD puts words i and i + 1 of the first and third block into Y0, and those of the other two into Y1.
+#define LOAD(i) \
+	VMOVDQU (8*(i))(AX), X0; VINSERTI128 $1, (8*(i))(CX), Y0, Y0; \
+	VMOVDQU (8*(i))(BX), X1; VINSERTI128 $1, (8*(i))(DX), Y1, Y1
+
+#define TWO(i) LOAD(i); VPUNPCKLQDQ Y1, Y0, Y2; UPDATE(i, Y2); VPUNPCKHQDQ Y1, Y0, Y2; UPDATE(i+1, Y2)
+
+// func mixInAVX2(s *state, blocks *[lanes]*[rate]byte, kept *[lanes / 2]uint64)
+TEXT ·mixInAVX2(SB), NOSPLIT, $0-24
+	MOVQ    s+0(FP), DI
+	MOVQ    kept+16(FP), SI
+	VMOVDQU (SI), Y15
+	MOVQ    blocks+8(FP), SI
+	MOVQ    (SI), AX
+	MOVQ    8(SI), BX
+	MOVQ    16(SI), CX
+	MOVQ    24(SI), DX
+
+	TWO(0); TWO(2); TWO(4); TWO(6); TWO(8); TWO(10); TWO(12); TWO(14)
+	LOAD(15); VPUNPCKHQDQ Y1, Y0, Y2; UPDATE(16, Y2)
+	KEEP(17); KEEP(18); KEEP(19); KEEP(20); KEEP(21); KEEP(22); KEEP(23); KEEP(24)
+	VZEROUPPER
+	RET
+
 // func permuteAVX2(s *state)
 TEXT ·permuteAVX2(SB), 0, $1600-8
 	MOVQ s+0(FP), SI
