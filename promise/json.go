@@ -21,6 +21,9 @@ func (r Receipt) MarshalJSON() ([]byte, error) { return r.AppendJSON(nil), nil }
 
 // UnmarshalJSON reads a receipt as a gateway sends it. It does not verify the receipt.
 func (r *Receipt) UnmarshalJSON(text []byte) error {
+	if r.readCompact(text) {
+		return nil
+	}
 	v, err := fastjson.ParseBytes(text)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidReceipt, err)

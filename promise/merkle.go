@@ -2,6 +2,8 @@ package promise
 
 import (
 	"bytes"
+	"encoding/binary"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 )
@@ -71,4 +73,40 @@ func (h *hasher) pair(a, b common.Hash) *hasher {
 		a, b = b, a
 	}
 	return h.word(a).word(b)
+}
+
+// A pairSet hashes pairs of nodes, and nearly always hashes equal pairs only once.
+type pairSet struct {
+	distinct [][2]*common.Hash
+	parents  []common.Hash
+	// places has the index in distinct of each pair that was added.
+	places []int
+	// latest is a hash table. It has the index in distinct of the last pair that fell into each slot.
+	latest []int32
+}
+
+func (s *pairSet) reset(pairs int) {
+	s.distinct, s.places = slices.Grow(s.distinct[:0], pairs), slices.Grow(s.places[:0], pairs)
+	s.latest = slices.Grow(s.latest[:0], 4*pairs)[:4*pairs] // What it still holds is harmless, since pairs are compared.
+}
+
+// add adds two nodes, which must not change before hash is called.
+func (s *pairSet) add(a, b *common.Hash) {
+	slot := &s.latest[(binary.LittleEndian.Uint64(a[:])^binary.LittleEndian.Uint64(b[:]))%uint64(len(s.latest))]
+	isSame := func(pair [2]*common.Hash) bool {
+		return *pair[0] == *a && *pair[1] == *b || *pair[0] == *b && *pair[1] == *a
+	}
+	if int(*slot) >= len(s.distinct) || !isSame(s.distinct[*slot]) {
+		*slot, s.distinct = int32(len(s.distinct)), append(s.distinct, [2]*common.Hash{a, b})
+	}
+	s.places = append(s.places, int(*slot))
+}
+
+// hash gives take the parent of each pair, in the order in which they were added.
+func (s *pairSet) hash(take func(i int, parent *common.Hash)) {
+	s.parents = slices.Grow(s.parents[:0], len(s.distinct))[:len(s.distinct)]
+	sumAll(s.parents, func(i int, h *hasher) { h.pair(*s.distinct[i][0], *s.distinct[i][1]) })
+	for i, place := range s.places {
+		take(i, &s.parents[place])
+	}
 }

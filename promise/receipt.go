@@ -56,21 +56,21 @@ func (r *Receipt) VerifyProof() error {
 }
 
 // VerifyProofs returns the result of VerifyProof for each receipt. On a processor with AVX2 or AVX-512 it computes
-// several hashes at once, which is several times faster.
+// several hashes at once, which is several times faster. The proofs of one batch share most of their hashes.
 func VerifyProofs(receipts []Receipt) []error {
 	promises, climbing := make([]Promise, len(receipts)), make([]int, len(receipts))
 	for i := range receipts {
 		promises[i], climbing[i] = receipts[i].Promise, i
 	}
-	nodes, parents := HashAll(promises), make([]common.Hash, len(receipts))
+	nodes := HashAll(promises)
+	var pairs pairSet
 	for level := 0; level < MaxProofLength && len(climbing) > 0; level++ {
 		climbing = slices.DeleteFunc(climbing, func(i int) bool { return len(receipts[i].Proof) == level })
-		sumAll(parents[:len(climbing)], func(j int, h *hasher) {
-			h.pair(nodes[climbing[j]], receipts[climbing[j]].Proof[level])
-		})
-		for j, i := range climbing {
-			nodes[i] = parents[j]
+		pairs.reset(len(climbing))
+		for _, i := range climbing {
+			pairs.add(&nodes[i], &receipts[i].Proof[level])
 		}
+		pairs.hash(func(j int, parent *common.Hash) { nodes[climbing[j]] = *parent })
 	}
 	errs := make([]error, len(receipts))
 	for i := range receipts {
