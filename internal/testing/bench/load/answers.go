@@ -19,10 +19,13 @@ const (
 	// readSpacing is the least time between two rounds of reading the sockets. An answer's wait for its round counts as
 	// the network's latency.
 	readSpacing = 100 * time.Microsecond
-	// checkSpacing is how long answers gather, once their time is taken. Many proofs are checked for the price of few.
+	// checkSpacing is how long answers gather before they are read, once their time is taken.
 	checkSpacing = 2 * time.Millisecond
+	// proofSpacing is how long receipts then gather. Those of one batch share a signature and most of their proofs, and the
+	// signatures of several batches are recovered for the price of one.
+	proofSpacing = history.Time(10 * time.Millisecond / time.Microsecond)
 	// ratePerChecker is how many answers a second each checker is given, which takes a third of a core.
-	ratePerChecker = 30_000
+	ratePerChecker = 60_000
 )
 
 // An answer is a message from a gateway, or else the end of a socket.
@@ -70,6 +73,7 @@ func (k *checker) add(a answer) {
 func (k *checker) run(ctx context.Context) {
 	var answers []answer
 	var texts []byte
+	var provedAt history.Time
 	for ctx.Err() == nil {
 		time.Sleep(checkSpacing)
 		takenAt := k.now()
@@ -83,32 +87,36 @@ func (k *checker) run(ctx context.Context) {
 			}
 		}
 		k.readThrough.Store(uint64(takenAt))
-		k.checkReceipts()
+		if takenAt.Since(provedAt) >= proofSpacing {
+			k.checkReceipts()
+			provedAt = takenAt
+		}
 	}
+	k.checkReceipts()
 }
 
 // read handles an answer, and reports whether to stay with its gateway. After the end of a socket, a malformed answer
 // or outcome_unknown, the client moves on and sends its pending requests again.
 func (k *checker) read(a *answer) bool {
-	parsed, err := k.parser.ParseBytes(a.text)
-	if err != nil || !parsed.Exists("id") || parsed.Get("id").Type() != fastjson.TypeNumber {
+	got, isAnswer := k.readAnswer(a.text)
+	if !isAnswer || got.refusal.reason == refusal.OutcomeUnknown {
 		return false
 	}
-	d := k.readRefusal(parsed.Get("error"))
-	if d.reason == refusal.OutcomeUnknown {
-		return false
-	}
-	r := a.client.takeAnswered(a, parsed.GetUint64("id"), d)
+	r := a.client.takeAnswered(a, got.id, got.refusal)
 	if r == nil {
 		return true
 	}
-	r.Latency = min(timeout, a.arrived.Since(r.Scheduled))
-	var receipt promise.Receipt
-	if r.Latency < timeout && readOutcome(r.Request, parsed, d.reason, &receipt) {
-		k.requests, k.receipts = append(k.requests, answeredRequest{r, a.client}), append(k.receipts, receipt)
-	} else {
-		k.end(r.Request)
+	switch r.Latency = min(timeout, a.arrived.Since(r.Scheduled)); {
+	case r.Latency == timeout:
+	case got.refusal.reason != refusal.None:
+		r.Outcome, r.Refusal = history.Refused, got.refusal.reason
+	case got.problem != nil:
+		r.Outcome, r.Problem = history.Garbled, got.problem.Error()
+	default:
+		k.requests, k.receipts = append(k.requests, answeredRequest{r, a.client}), append(k.receipts, got.receipt)
+		return true
 	}
+	k.end(r.Request)
 	return true
 }
 
@@ -116,7 +124,7 @@ func (k *checker) checkReceipts() {
 	k.checkSignatures()
 	for i, proofErr := range promise.VerifyProofs(k.receipts) {
 		r := k.requests[i]
-		k.recordReceipt(r.Request, &k.receipts[i], cmp.Or(proofErr, k.signatures[signedBatchOf(&k.receipts[i])]))
+		k.recordReceipt(r.request, &k.receipts[i], cmp.Or(proofErr, k.signatures[signedBatchOf(&k.receipts[i])]))
 		if r.Kind == workload.Valid && r.Outcome == history.Promised {
 			r.client.promised.Store(r.request)
 		}

@@ -130,6 +130,7 @@ func (c *client) composeRepeat(r *request) bool {
 	r.Sender = original.Sender
 	if r.Kind == workload.Duplicate {
 		r.Legs, r.IsBound, r.call = slices.Clone(original.Legs), original.IsBound, slices.Clip(original.call)
+		r.id = original.id
 		return true
 	}
 	taken := &original.Legs[0]

@@ -63,11 +63,9 @@ func (t *transaction) appendTo(buffer []byte, sig *signature) []byte {
 	}
 	w.ListEnd(accessList)
 	if sig != nil {
-		r := sig.r.Bytes()
-		s := sig.s.Bytes()
 		w.WriteBool(sig.odd)
-		w.WriteBytes(common.TrimLeftZeroes(r[:]))
-		w.WriteBytes(common.TrimLeftZeroes(s[:]))
+		w.WriteUint256(&sig.r)
+		w.WriteUint256(new(uint256.Int(sig.s)))
 	}
 	w.ListEnd(all)
 	return w.AppendToBytes(append(buffer, types.DynamicFeeTxType))
@@ -144,7 +142,15 @@ func (g *Generator) compose(requests ...*request) {
 	for i, r := range s.legs {
 		r.Legs[r.index].Gas, r.Legs[r.index].Hash = uint32(s.txs[i].gas), s.hashes[i]
 	}
-	for _, r := range requests {
+	ids := s.digests[:len(requests)]
+	keccak.SumAll(ids, func(i int, b []byte) []byte {
+		for _, leg := range requests[i].Legs {
+			b = append(b, leg.Hash[:]...)
+		}
+		return append(b, make([]byte, common.HashLength)...) // The salt is zero.
+	})
+	for i, r := range requests {
+		r.id = ids[i]
 		r.call[len(r.call)-1] = ']'
 		if r.IsBound {
 			r.call = g.appendTerms(r.call, r.Request)

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"runtime"
 
+	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 	"github.com/decred/dcrd/dcrec/secp256k1/v4"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -30,15 +32,26 @@ type keyring struct {
 
 // A presignature holds the values of an ECDSA signature that depend only on its secret nonce k. The field odd is the
 // parity of the y coordinate of k's point.
+//
+// The signature of account i is s = (digest + (first + i)·r) / k. So it is ofFirst, plus i times perAccount, plus the digest
+// times kInverse. Those two factors are in Montgomery form, which makes their products with plain numbers plain.
 type presignature struct {
-	r, kInverse secp256k1.ModNScalar
-	odd         bool
+	r                             uint256.Int
+	ofFirst, perAccount, kInverse fr.Element
+	odd                           bool
 }
 
+// A signature's s is a plain number.
 type signature struct {
-	r, s secp256k1.ModNScalar
-	odd  bool
+	r   uint256.Int
+	s   fr.Element
+	odd bool
 }
+
+var (
+	curveOrder     = uint256.MustFromBig(fr.Modulus())
+	halfCurveOrder = new(uint256.Int).Rsh(curveOrder, 1)
+)
 
 // newKeyring derives the given number of accounts from label.
 func newKeyring(label string, accounts int) *keyring {
@@ -52,7 +65,7 @@ func newKeyring(label string, accounts int) *keyring {
 		})
 	}
 	for i := range k.presigned {
-		k.presigned[i] = presign(scalarOf(fmt.Sprint(label, "/", i)))
+		k.presigned[i] = k.presign(scalarOf(fmt.Sprint(label, "/", i)))
 	}
 	_ = workers.Wait() // no worker fails
 	return k
@@ -100,25 +113,30 @@ func deriveAddresses(first secp256k1.ModNScalar, addresses []common.Address) {
 	}
 }
 
-func presign(k secp256k1.ModNScalar) (pre presignature) {
+func (k *keyring) presign(nonce secp256k1.ModNScalar) (pre presignature) {
 	var point secp256k1.JacobianPoint
-	secp256k1.ScalarBaseMultNonConst(&k, &point)
+	secp256k1.ScalarBaseMultNonConst(&nonce, &point)
 	point.ToAffine()
-	pre.r.SetBytes(point.X.Bytes())
-	pre.kInverse.InverseValNonConst(&k)
 	pre.odd = point.Y.IsOdd()
+	elementOf := func(b [32]byte) *fr.Element { return new(fr.Element).SetBytes(b[:]) }
+	r := elementOf(*point.X.Bytes())
+	pre.r = r.Bits()
+	pre.perAccount.Mul(r, pre.kInverse.Inverse(elementOf(nonce.Bytes())))
+	pre.ofFirst = new(fr.Element).Mul(&pre.perAccount, elementOf(k.first.Bytes())).Bits()
 	return pre
 }
 
 // sign returns a signature with a low s.
 func (k *keyring) sign(account uint32, digest common.Hash) signature {
 	pre := &k.presigned[digest[0]]
-	key := k.key(account)
-	var z secp256k1.ModNScalar
-	z.SetByteSlice(digest[:])
-	sig := signature{r: pre.r, odd: pre.odd}
-	sig.s.Mul2(&key, &pre.r).Add(&z).Mul(&pre.kInverse) // s = (key·r + z) / k
-	if sig.s.IsOverHalfOrder() {
+	var z uint256.Int
+	if !z.SetBytes32(digest[:]).Lt(curveOrder) {
+		z.Sub(&z, curveOrder)
+	}
+	sig := signature{r: pre.r, s: fr.Element(z), odd: pre.odd}
+	ofAccount := fr.Element{uint64(account)}
+	sig.s.Mul(&sig.s, &pre.kInverse).Add(&sig.s, ofAccount.Mul(&ofAccount, &pre.perAccount)).Add(&sig.s, &pre.ofFirst)
+	if s := uint256.Int(sig.s); s.Gt(halfCurveOrder) {
 		sig.flip()
 	}
 	return sig
@@ -127,6 +145,6 @@ func (k *keyring) sign(account uint32, digest common.Hash) signature {
 // flip negates s. The result is the other ECDSA signature with the same r; Ethereum accepts only the one with the low
 // s.
 func (s *signature) flip() {
-	s.s.Negate()
+	s.s.Neg(&s.s)
 	s.odd = !s.odd
 }

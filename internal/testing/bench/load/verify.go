@@ -1,10 +1,12 @@
 package load
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/big"
 	"slices"
+	"strconv"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -38,22 +40,45 @@ func (g *Generator) readRefusal(failure *fastjson.Value) (d refusalDetails) {
 	return d
 }
 
-// readOutcome reads the receipt in an answer. If there is none, it sets the outcome of r and reports false.
-func readOutcome(r *history.Request, answer *fastjson.Value, reason refusal.Reason, receipt *promise.Receipt) bool {
-	if reason != refusal.None {
-		r.Outcome, r.Refusal = history.Refused, reason
-	} else if result := answer.Get("result"); result == nil {
-		r.Outcome, r.Problem = history.Garbled, fmt.Sprintf("the answer is %.200s", answer)
-	} else if err := receipt.FromJSON(result); err != nil {
-		r.Outcome, r.Problem = history.Garbled, err.Error()
-	} else {
-		return true
+// A parsedAnswer has a refusal, or else a problem, or else a receipt.
+type parsedAnswer struct {
+	id      uint64
+	refusal refusalDetails
+	problem error
+	receipt promise.Receipt
+}
+
+// readAnswer reports false if text is not the answer to a call.
+func (k *checker) readAnswer(text []byte) (a parsedAnswer, isAnswer bool) {
+	if a.readUsual(text) {
+		return a, true
 	}
-	return false
+	parsed, err := k.parser.ParseBytes(text)
+	if err != nil || !parsed.Exists("id") || parsed.Get("id").Type() != fastjson.TypeNumber {
+		return a, false
+	}
+	a.id, a.refusal = parsed.GetUint64("id"), k.readRefusal(parsed.Get("error"))
+	if result := parsed.Get("result"); result != nil {
+		a.problem = a.receipt.FromJSON(result)
+	} else if a.refusal.reason == refusal.None {
+		a.problem = fmt.Errorf("the answer is %.200s", parsed)
+	}
+	return a, true
+}
+
+// readUsual reads an answer that has only a receipt, and the form in which a gateway writes that.
+func (a *parsedAnswer) readUsual(text []byte) bool {
+	text, hasStart := bytes.CutPrefix(text, []byte(`{"jsonrpc":"2.0","id":`))
+	text, hasEnd := bytes.CutSuffix(text, []byte("}"))
+	id, text, _ := bytes.Cut(text, []byte(","))
+	result, hasResult := bytes.CutPrefix(text, []byte(`"result":`))
+	var err error
+	a.id, err = strconv.ParseUint(string(id), 10, 64)
+	return hasStart && hasEnd && hasResult && err == nil && a.receipt.UnmarshalJSON(result) == nil
 }
 
 // recordReceipt sets the outcome of r from its receipt, whose proof and signature have been checked with the result proofErr.
-func (g *Generator) recordReceipt(r *history.Request, receipt *promise.Receipt, proofErr error) {
+func (g *Generator) recordReceipt(r *request, receipt *promise.Receipt, proofErr error) {
 	if err := errors.Join(g.verify(r, receipt), proofErr); err != nil {
 		r.Outcome = history.Garbled
 		r.Problem = err.Error()
@@ -75,7 +100,7 @@ func (g *Generator) recordReceipt(r *history.Request, receipt *promise.Receipt, 
 }
 
 // verify checks that the receipt promises what r requested (G7).
-func (g *Generator) verify(r *history.Request, receipt *promise.Receipt) error {
+func (g *Generator) verify(r *request, receipt *promise.Receipt) error {
 	p := &receipt.Promise
 	genesis := g.run.Genesis
 	sameLeg := func(asked history.Leg, got promise.Leg) bool {
@@ -91,10 +116,10 @@ func (g *Generator) verify(r *history.Request, receipt *promise.Receipt) error {
 	}
 	beneficiary := g.keys.addresses[r.Sender]
 	if r.IsBound {
-		beneficiary, penalty = g.termsOf(r)
+		beneficiary, penalty = g.termsOf(r.Request)
 	}
 	switch {
-	case p.RequestID != r.ID() || !slices.EqualFunc(r.Legs, p.Legs, sameLeg):
+	case p.RequestID != r.id || !slices.EqualFunc(r.Legs, p.Legs, sameLeg):
 		return fmt.Errorf("promise %d is for another request", p.Sequence)
 	case p.Beneficiary != beneficiary:
 		return fmt.Errorf("promise %d pays %s, not %s", p.Sequence, p.Beneficiary, beneficiary.Hex())

@@ -3,6 +3,8 @@ package load
 import (
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
@@ -23,6 +25,8 @@ func (n nonces) of(sender uint32, chain uint8) *uint32 {
 type request struct {
 	*history.Request
 	arrival *workload.Arrival
+	// id is history.Request.ID, which is cheaper to compute for many requests at once.
+	id common.Hash
 	// call is the JSON-RPC call up to its ID, and message is the whole call.
 	call    []byte
 	message []byte
