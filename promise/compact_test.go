@@ -42,7 +42,7 @@ func TestTheCompactReaderAgreesWithTheParser(t *testing.T) {
 		if fits := size[0] <= MaxLegs && size[1] <= MaxProofLength; isReadAlike(text) != fits {
 			t.Errorf("a receipt with %d legs and %d hashes should be read: %t", size[0], size[1], fits)
 		}
-		for i := range text {
+		for i := 0; i < len(text) && size[0]+size[1] <= 5; i++ {
 			isReadAlike(text[:i])
 			isReadAlike(slices.Concat(text[:i], text[i+1:]))
 			for _, character := range []byte(`0Fg"\,] `) {

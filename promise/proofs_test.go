@@ -1,6 +1,7 @@
 package promise
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -19,11 +20,14 @@ func TestProofsOfManyLengthsAreVerifiedTogether(t *testing.T) {
 			altered, longer := r, r
 			altered.Promise.Deadline++
 			longer.Proof = append([]common.Hash{{}}, r.Proof...)
-			receipts = append(receipts, r, altered, longer)
+			alike := r // Its last pair falls into the same slot of a pairSet as the true one.
+			alike.Proof = append(slices.Clone(r.Proof), common.Hash{})[:max(len(r.Proof), 1)]
+			alike.Proof[len(alike.Proof)-1][31]++
+			receipts = append(receipts, r, altered, longer, alike)
 		}
 	}
 	for i, err := range VerifyProofs(receipts) {
-		if isTrue := i%3 == 0; (err == nil) != isTrue {
+		if isTrue := i%4 == 0; (err == nil) != isTrue {
 			t.Errorf("receipt %d: got %v", i, err)
 		}
 	}
