@@ -172,16 +172,16 @@ func (r *gethReads) readLatest(ctx context.Context, method string, hash common.H
 	var first promise.BlockNumber
 	isEnough := func(k engineapi.Kept) bool { first = promise.BlockNumber(k.Blocks); return true }
 	result, err := r.readIf(ctx, h.latest, isEnough, method, hash)
-	if err != nil || first == 0 {
+	if first == 0 {
 		return result, err
 	}
-	switch place, found, err := r.history.Find(hash); {
-	case found && place.Block < first:
+	switch place, found, findErr := r.history.Find(hash); {
+	case found && place.Block < first: // The engine may also fail over such a block, since its caches outlast it.
 		return nil, refusal.Pruned.Because("block %d", place.Block)
 	case string(result) == "null":
-		return result, err
+		return result, findErr
 	}
-	return result, nil
+	return result, err
 }
 
 // withBlock returns the parameters of a call, with a block's number in place of the one at that index.
