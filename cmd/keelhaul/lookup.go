@@ -45,10 +45,7 @@ func (c *lookupCmd) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Promise %d is %s. Its penalty is %s ether, of which %s has been paid %s.\n",
 		p.Sequence, stage, inEther(p.Penalty.ToBig()), p.Beneficiary, inEther(status.Paid))
-	for _, leg := range p.Legs {
-		chain, _ := gateways.Network().ChainByID(leg.ChainID)
-		fmt.Printf("  %s block %d, position %d: %s\n", chain.Name, leg.BlockNumber, leg.Position, leg.TxHash)
-	}
+	fmt.Print(describeLegs(gateways.Network(), p))
 	for i, fate := range status.Legs {
 		fmt.Printf("Transaction %d %s.\n", i+1, fateTexts[fate])
 	}
@@ -56,6 +53,15 @@ func (c *lookupCmd) Run(ctx context.Context) error {
 		printReverts(ctx, gateways, p)
 	}
 	return nil
+}
+
+// describeLegs returns a line for each leg of a promise.
+func describeLegs(network *client.Network, p *promise.Promise) (text string) {
+	for _, leg := range p.Legs {
+		chain, _ := network.ChainByID(leg.ChainID)
+		text += fmt.Sprintf("  %s block %d, position %d: %s\n", chain.Name, leg.BlockNumber, leg.Position, leg.TxHash)
+	}
+	return text
 }
 
 var fateTexts = map[client.LegFate]string{

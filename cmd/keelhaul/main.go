@@ -33,9 +33,10 @@ type cli struct {
 
 	ReportSplit reportSplitCmd `cmd:"" group:"Use it" help:"Collect the penalty for a bound leg that was included without its bundle."`
 
-	Sequenced sequencedCmd `cmd:"" group:"Use it" help:"Print the receipt of everybody's promises as they are made, one line of JSON for each."`
-	Lookup    lookupCmd    `cmd:"" group:"Use it" help:"Find a transaction's promise by its hash, and show how far it has come."`
-	Statement statementCmd `cmd:"" group:"Use it" help:"List an address's promises, verdicts, penalties and payouts."`
+	Sequenced    sequencedCmd    `cmd:"" group:"Use it" help:"Print the receipt of everybody's promises as they are made, one line of JSON for each."`
+	Lookup       lookupCmd       `cmd:"" group:"Use it" help:"Find a transaction's promise by its hash, and show how far it has come."`
+	OpenPromises openPromisesCmd `cmd:"" group:"Use it" help:"List a sender's promises that have no verdict yet, with their receipts."`
+	Statement    statementCmd    `cmd:"" group:"Use it" help:"List an address's promises, verdicts, penalties and payouts."`
 
 	Payout   payoutCmd       `cmd:"" group:"Use it" help:"Turn a balance in the ledger, such as paid penalties, into one on a chain."`
 	Withdraw userWithdrawCmd `cmd:"" group:"Use it" help:"Take ether off a chain, to its owner's balance in the ledger."`

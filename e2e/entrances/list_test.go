@@ -25,6 +25,7 @@ var methodsByParams = map[string]string{
 		keelhaul_collateral keelhaul_getChains keelhaul_getRetiredSigners keelhaul_getSigners keelhaul_getSupply
 		keelhaul_getTransit keelhaul_network keelhaul_slots`,
 	address:                       `keelhaul_getBalance keelhaul_getPayouts keelhaul_getStatement keelhaul_getHeldNonce`,
+	`{"sender":` + address + `}`:  `keelhaul_getOpenPromises`,
 	`"0x1",` + address:            `keelhaul_getWithdrawals`,
 	address + `,"latest"`:         `eth_getBalance eth_getCode eth_getTransactionCount`,
 	address + `,"0x0","latest"`:   `eth_getStorageAt`,

@@ -40,19 +40,25 @@ func (g *gateway) newHistory() history {
 
 func (g *gateway) mountHistory(methods jsonrpc.Methods) {
 	methods["keelhaul_getTransactionStatus"] = g.history.transactionStatus
+	methods["keelhaul_getOpenPromises"] = g.openPromises
 	methods["keelhaul_getStatement"] = g.history.statement
 }
 
 // ReceiptAfter implements resolver.Sequencers.
 func (g *gateway) ReceiptAfter(ctx context.Context, txHash common.Hash, after promise.Sequence) (*promise.Receipt, error) {
-	end, err := g.feed.NextSequence(ctx, func(ctx context.Context) (*protocol.BookEnd, error) {
-		_, err := g.LatestReceipt(ctx, txHash)
-		return g.bookEnd.Load(), err
-	})
+	end, err := g.nextSequence(ctx, txHash)
 	if err != nil {
 		return nil, err
 	}
 	return g.feed.Find(ctx, txHash, after+1, end)
+}
+
+// nextSequence returns a number beyond every promise that was made before the call. It asks the leader about a transaction.
+func (g *gateway) nextSequence(ctx context.Context, txHash common.Hash) (promise.Sequence, error) {
+	return g.feed.NextSequence(ctx, func(ctx context.Context) (*protocol.BookEnd, error) {
+		_, err := g.LatestReceipt(ctx, txHash)
+		return g.bookEnd.Load(), err
+	})
 }
 
 // WereOverridden implements resolver.Sequencers.

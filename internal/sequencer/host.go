@@ -93,4 +93,5 @@ func (h *nodeHost) Tick(now time.Time) { h.sequencer.Tick(now) }
 func (h *nodeHost) Flush(now time.Time) {
 	h.sequencer.Flush(now)
 	h.Streamer.NoteDecided(h.sequencer.publisher.Decided(), h.sequencer.service != nil)
+	h.Streamer.NoteOpen(now, h.sequencer.book)
 }

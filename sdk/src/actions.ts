@@ -5,7 +5,7 @@ import type { Filter, Judged, Recorded, Verdict } from './events.js'
 import type { Fate } from './fates.js'
 import { Fees } from './fees.js'
 import { Gateways } from './gateways.js'
-import { type AccountStatement, accountStatement, type TransactionStatus, transactionStatus } from './history.js'
+import { type AccountStatement, accountStatement, type OpenPromises, openPromises, type TransactionStatus, transactionStatus } from './history.js'
 import { type Access, parseUrl, sharedAccess } from './link.js'
 import type { Network, Slot } from './network.js'
 import { Turns } from './pacing.js'
@@ -166,6 +166,11 @@ export type KeelhaulActions = {
   getWithdrawals(parameters: { chain: string; address: Address }): Promise<Withdrawals>
   /** Finds the newest promise that has a transaction as a leg, for as long as the oracles keep the record. */
   getTransactionStatus(parameters: { hash: Hash }): Promise<TransactionStatus | null>
+  /**
+   * Returns the promises of which an address has signed a leg, and that have no verdict. A program that restarts learns from it
+   * what it has in flight. Every receipt that any gateway gave before the call is in the result, or has its verdict.
+   */
+  getOpenPromises(parameters: { sender: Address }): Promise<OpenPromises>
   /** Returns an address's promises, verdicts and payments since a time, or all that the oracles keep. */
   getStatement(parameters: { beneficiary: Address; since?: Date }): Promise<AccountStatement>
   /**
@@ -263,6 +268,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       waitForWithdrawal: withReason((p) => withdrawer.wait(p.withdrawal, p.signal), ['withdrawal', 'signal']),
       getWithdrawals: withReason(({ chain, address }) => withdrawer.list(chain, address), ['chain', 'address']),
       getTransactionStatus: withReason(({ hash }) => findPromise(hash), ['hash']),
+      getOpenPromises: withReason(({ sender }) => readHistory(() => openPromises(pool, gateways, sender)), ['sender']),
       getStatement: withReason((p) => readHistory(() => accountStatement(pool, p.beneficiary, p.since)), ['beneficiary', 'since']),
       sequenced: (filter = {}) => streamWithReason(sequenced(pool, gateways, record, filter), filter, ['chainId', 'verify']),
       watchPromises: (filter = {}) => streamWithReason(record.promises(filter), filter),

@@ -78,6 +78,30 @@ export function transactionStatus(pool: EndpointPool, gateways: Gateways, hash: 
   return pool.call({ name: 'keelhaul_getTransactionStatus' }, accept, txHash)
 }
 
+/** A sender's promises that have no verdict. */
+export type OpenPromises = {
+  /** They are verified, and in the order of their sequence numbers. */
+  receipts: Receipt[]
+  /** Is 0 unless an override or a recovery may have lost promises from before that time. None of those is in flight. */
+  sinceMs: bigint
+}
+
+export async function openPromises(pool: EndpointPool, gateways: Gateways, sender: Address): Promise<OpenPromises> {
+  const accept = async (page: { receipts: Wire<Receipt>[]; sinceMs: string; next: unknown }) => {
+    if (page.next === undefined) throw new Error('it is no page of open promises')
+    const receipts = page.receipts.map((receipt) => parseReceipt(receipt))
+    for (const receipt of receipts) await gateways.verifySigned(receipt)
+    return { receipts, sinceMs: parseQuantity(page.sinceMs), next: page.next }
+  }
+  const receipts: Receipt[] = []
+  for (let cursor: unknown; ; ) {
+    const page = await unlessBusy(() => pool.call({ name: 'keelhaul_getOpenPromises' }, accept, { sender, cursor }))
+    receipts.push(...page.receipts)
+    if (!page.next) return { receipts, sinceMs: page.sinceMs }
+    cursor = page.next
+  }
+}
+
 type Row = PromiseRow | MovementRow
 /** Only the first page describes the period. */
 type Page = Wire<Omit<AccountStatement, 'opening' | 'rows'>> & { rows: Row[]; next: unknown }
@@ -110,10 +134,15 @@ async function readStatement(pool: EndpointPool, beneficiary: Address, since?: D
   return { fromMs: parseQuantity(period.fromMs), toMs: parseQuantity(period.toMs), pruned: period.pruned, opening, closing, rows }
 }
 
-async function readPage(pool: EndpointPool, query: object): Promise<Page> {
+function readPage(pool: EndpointPool, query: object): Promise<Page> {
+  return unlessBusy(() => pool.call({ name: 'keelhaul_getStatement' }, (page) => ({ ...page, rows: page.rows.map(parseRow) }), query))
+}
+
+/** Reads a page, and asks again for as long as the nodes are busy. */
+async function unlessBusy<T>(read: () => Promise<T>): Promise<T> {
   for (;;) {
     try {
-      return await pool.call({ name: 'keelhaul_getStatement' }, (page) => ({ ...page, rows: page.rows.map(parseRow) }), query)
+      return await read()
     } catch (error) {
       if (!isBusy(error)) throw error
       await sleep(busyPauseMs)

@@ -225,6 +225,14 @@ describe('against a network', { concurrency: 2 }, () => {
     assert.deepEqual([balance, paidOut], [7n, 70n])
   })
 
+  test('a receipt is among the open promises until it has a verdict', async () => {
+    const { keelhaul, account } = newClient()
+    const receipt = await keelhaul.send({ calls: [{ chain: 'ferrow', to: friend, value: 1n }] })
+    const { receipts } = await newClient().keelhaul.getOpenPromises({ sender: account.address })
+    if (receipts.length > 0) assert.deepEqual(receipts.map(({ promise }) => promise), [receipt.promise])
+    else assert.equal((await keelhaul.getVerdict({ receipt })).status, 'honored')
+  })
+
   test('a withdrawal reaches the ledger once, however often it is repeated', async () => {
     const { keelhaul, account } = newClient()
     const withdrawal = await keelhaul.withdraw({ chain: 'ferrow', amount: 55n })

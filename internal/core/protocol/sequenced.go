@@ -33,6 +33,10 @@ type WantSequenced struct {
 	// TxHash, unless it is zero, selects the batches whose statements contain it. Such a search leaves out the promises
 	// from before the last override.
 	TxHash common.Hash `pb:"3"`
+	// Sender, unless it is zero, makes a search of a WantReceipts select that address's promises which have no verdict. The sequencer
+	// waits a moment for the verdicts up to the settlement block Height.
+	Sender common.Address `pb:"670"`
+	Height uint64         `pb:"671"`
 }
 
 // Sequenced holds the wanted batches since the message before. There is one for each Released, if need be with no batch,
@@ -73,7 +77,7 @@ const ReceiptsTransfer = "receipts"
 // MaxSearches is the most searches in a WantReceipts.
 const MaxSearches = 512
 
-// WantReceipts lists searches, each with a TxHash and an End.
+// WantReceipts lists searches, each with an End, and a TxHash or a Sender.
 type WantReceipts struct {
 	Searches []WantSequenced `pb:"1"`
 }
@@ -86,4 +90,10 @@ type FoundReceipt struct {
 	// Kept may come in place of a search for a single promise.
 	Kept  *KeptSignature `pb:"4"`
 	Basis Basis          `pb:"164"` // covers the batches
+
+	// A search for a Sender has selected the promises Open in Batches, up to Next. A promise from before LostUntilMs may be lost.
+	// IsPruned then means that the sequencer does not know them all.
+	Open        []promise.Sequence `pb:"670"`
+	Next        promise.Sequence   `pb:"671"`
+	LostUntilMs uint64             `pb:"672"`
 }

@@ -19,6 +19,9 @@ type Batch struct {
 	clockMs    uint64   // the book's clock when the promises were given
 	statements []byte   // one wire.AppendStatement for each promise
 	starts     []uint32 // the offset of each promise in statements
+	// senders is for open.go. hasSenders is false for a batch that was read from a disk.
+	senders    []notedSender
+	hasSenders bool
 
 	// Only the book's goroutine uses firstCount and sweptCount.
 	firstCount uint64 // the number of the first promise's count in Book.openLegs

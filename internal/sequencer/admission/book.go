@@ -259,7 +259,7 @@ func (b *Book) decideFrame(
 // openBatch returns an empty batch, which grows in the plan's buffers.
 func (b *Book) openBatch(epoch promise.Epoch) *Batch {
 	return &Batch{
-		Epoch: epoch, First: b.NextSequence, clockMs: b.ClockMs,
+		Epoch: epoch, First: b.NextSequence, clockMs: b.ClockMs, hasSenders: true,
 		statements: b.plan.statements[:0], starts: b.plan.starts[:0], firstCount: b.openLegs.next(),
 	}
 }
@@ -414,6 +414,7 @@ func (b *Book) admit(r *protocol.Request, id *common.Hash, first txRef, batch *B
 	if batch.Count() == 0 {
 		b.batches = append(b.batches, batch)
 	}
+	batch.noteSenders(r.Txs, &p.Beneficiary)
 	batch.add(p)
 	if b.Rules >= Rules10 && b.timeMs < r.NearItsEndMs(b.genesis) {
 		b.early.add(p.Sequence, b.batches[0].First)

@@ -46,6 +46,7 @@
 //     once, so this work is spread over the following entries. The entries' content sets how much is done, and never
 //     a clock, so that the replicas stay identical.
 //   - read.go has the queries, and archive.go keeps recent promises for requests that are repeated.
+//   - open.go lists a sender's promises that have no verdict.
 //   - checkpoint.go saves the book, and restore.go loads it.
 //   - parse.go, lookups.go and closing.go give other goroutines the work on both sides of the decisions.
 //   - oldrules.go has what only the replay of old entries needs.

@@ -36,11 +36,18 @@ func (s *Streamer) serveSearches(task *fairqueue.Task, searches []protocol.WantS
 		end = max(end, search.End)
 	}
 	released := s.awaitDecided(end)
+	deadline := time.Now().Add(verdictWait)
 	for _, search := range searches {
-		task.Resume()
-		found := s.search(released, search)
-		if !found.IsSearched && search.End == search.From+1 {
-			found.Kept = s.signer.Kept.Find(search.From)
+		var found *protocol.FoundReceipt
+		if search.Sender != (common.Address{}) {
+			open := s.open.await(search, deadline)
+			task.Resume()
+			found = s.searchOpen(released, open, search)
+		} else {
+			task.Resume()
+			if found = s.search(released, search); !found.IsSearched && search.End == search.From+1 {
+				found.Kept = s.signer.Kept.Find(search.From)
+			}
 		}
 		task.Pause()
 		if err := cmp.Or(protobuf.Write(w, found), w.Flush()); err != nil {

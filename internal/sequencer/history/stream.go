@@ -44,6 +44,7 @@ type Streamer struct {
 	// decided is the last Publisher.Decided, and isServing says whether this replica then served as the leader.
 	decided   atomic.Pointer[publishedRelease]
 	isServing atomic.Bool
+	open      openCopies
 	// signing lets the transfers to several gateways share one signature. A batch's first sequence number selects a lock.
 	signing [61]sync.Mutex
 }
@@ -66,6 +67,7 @@ func NewStreamer(t *transport.Transport, signer *answer.Signer) *Streamer {
 	s := &Streamer{signer: signer}
 	s.latest.Store(&publishedRelease{superseded: make(chan struct{})})
 	s.decided.Store(&publishedRelease{superseded: make(chan struct{})})
+	s.open.latest.Store(&openCopy{superseded: make(chan struct{})})
 	turns := fairqueue.NewScheduler(searchCores).WithBurst(searchBurst)
 	offerGateways(t, protocol.ReceiptsTransfer, func(want protocol.WantReceipts, w io.Writer) error {
 		task := turns.NewTask(fairqueue.Flow{})

@@ -32,6 +32,7 @@ type feedReader struct {
 func (r *readers) followFeeds(ctx context.Context) {
 	r.feeds = nil
 	r.visits.Go(func() { r.lookUpHashes(ctx) })
+	r.visits.Go(func() { r.listOpenPromises(ctx) })
 	for _, chainID := range []uint64{0, r.Genesis.Chains[0].ChainID} {
 		f := &feedReader{readers: r, chainID: chainID, got: map[promise.Sequence]bool{}}
 		r.feeds = append(r.feeds, f)

@@ -1,0 +1,70 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func (r *rig) wantOpen(sender byte, want ...promise.Sequence) {
+	r.Helper()
+	var got []promise.Sequence
+	for open, from := r.OpenPromises(), promise.Sequence(0); from < open.Next; {
+		page, isComplete := open.Of(common.Address{sender}, from, open.Next, 1, 1<<20)
+		if !isComplete || len(page.Sequences) > 1 {
+			r.Fatalf("a page of sender %d has %v, and whether it is complete is %t", sender, page.Sequences, isComplete)
+		}
+		got, from = append(got, page.Sequences...), page.Next
+	}
+	if !slices.Equal(got, want) {
+		r.Fatalf("sender %d has the open promises %v; want %v", sender, got, want)
+	}
+}
+
+func (r *rig) wantOpenUnknown() {
+	r.Helper()
+	if page, isComplete := r.OpenPromises().Of(common.Address{9}, 0, r.NextSequence, 10, 1<<20); isComplete {
+		r.Fatalf("the book takes %v for all open promises", page.Sequences)
+	}
+}
+
+// Guarantees: G54.
+func TestASendersPromisesAreOpenUntilTheirVerdicts(t *testing.T) {
+	r := newRig(t)
+	r.promised(spend{from: 1})
+	r.promised(spend{from: 1, nonce: 1, chain: ferrow}, spend{from: 2, chain: quay})
+	r.promised(spend{from: 3, chain: quay}, spend{from: 2, chain: ferrow})
+	r.wantOpen(1, 1, 2)
+	r.wantOpen(2, 2, 3)
+	r.wantOpen(4)
+
+	r.status.Chains[ferrow].Final, r.status.Chains[ferrow].Inclusions = 5, []protocol.Inclusion{{Block: 5, End: 3, FinalAt: 2}}
+	r.apply(Entry{Settlement: &r.status})
+	r.wantOpen(1, 1, 2) // The record lacks the statements.
+	r.sendStatus()
+	r.wantOpen(1, 2)
+	r.wantOpen(2, 2, 3) // Its own leg of the second is final.
+
+	r.save(0)
+	r.restart()
+	r.wantOpenUnknown()
+	r.status.Height = 100
+	r.sendStatus()
+	r.wantOpen(2)
+
+	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []promise.BlockNumber{9, 9}}})
+	r.wantOpenUnknown()
+}
+
+func TestABeneficiaryIsNoSender(t *testing.T) {
+	r := newRig(t)
+	request := r.request(spend{from: 1})
+	request.Beneficiary = common.Address{2}
+	r.ask(bind(request, 0))
+	r.wantOpen(1, 1)
+	r.wantOpen(2)
+}
