@@ -7,6 +7,7 @@ package evm
 
 import (
 	"encoding/json"
+	"maps"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -51,7 +52,7 @@ func Decode(encoded genesis.EncodedHeader) (*types.Header, error) {
 func GenesisHeader(g *genesis.Genesis, chain int) *types.Header {
 	var accounts []trieEntry
 	for address, a := range firstAccounts(g, chain) {
-		value := encode([]any{a.Nonce, a.Balance, types.EmptyRootHash, crypto.Keccak256(a.Code)})
+		value := encode([]any{a.Nonce, a.Balance, storageRoot(a.Storage), crypto.Keccak256(a.Code)})
 		accounts = append(accounts, newTrieEntry(crypto.Keccak256(address[:]), value))
 	}
 	h := NewHeader()
@@ -87,6 +88,9 @@ func firstAccounts(g *genesis.Genesis, chain int) types.GenesisAlloc {
 	}
 	if g.Chains[chain].GuardsVault {
 		alloc[genesis.DepositVault] = contract(vaultCode)
+	}
+	if g.Chains[chain].HasUsualContracts() {
+		maps.Copy(alloc, usualContracts())
 	}
 	for address, balance := range g.FundingOf(chain).Alloc {
 		account := alloc[address]

@@ -36,6 +36,9 @@ var testAccounts = [...]string{
 // IsEVM reports whether the chain runs contracts.
 func (c *Chain) IsEVM() bool { return c.Engine == EVM }
 
+// HasUsualContracts reports whether the chain begins with Multicall3 and the like. They came with the same release as the vault's code.
+func (c *Chain) HasUsualContracts() bool { return c.GuardsVault }
+
 // SlowestGasPerSecond is how fast the slowest contracts run; see journal/evm.md.
 const SlowestGasPerSecond = 17_000_000
 

@@ -1,0 +1,34 @@
+package evm
+
+import (
+	_ "embed"
+	"encoding/json"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+)
+
+// usualFile has the accounts that the deployments of some contracts leave on Ethereum. It is part of block 0 of existing chains, so it
+// must never change. docs/evm.md lists the contracts with their licences, and journal/usual-contracts.md says how each was checked.
+//
+//go:embed usual.json
+var usualFile []byte
+
+// usualContracts returns the accounts of usualFile, which the caller must not change.
+var usualContracts = sync.OnceValue(func() (alloc types.GenesisAlloc) {
+	if err := json.Unmarshal(usualFile, &alloc); err != nil {
+		panic(err)
+	}
+	return alloc
+})
+
+// storageRoot returns the root of an account's storage, in which no value is zero.
+func storageRoot(storage map[common.Hash]common.Hash) common.Hash {
+	var slots []trieEntry
+	for key, value := range storage {
+		slots = append(slots, newTrieEntry(crypto.Keccak256(key[:]), encode(value.Big())))
+	}
+	return trieRoot(slots)
+}
