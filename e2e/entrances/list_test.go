@@ -41,6 +41,13 @@ var methodsByParams = map[string]string{
 	`{},"eth_call",[{"to":` + address + `},"pending"]`: `keelhaul_atPending`,
 	`[{}]`: `keelhaul_getResults`,
 
+	`null`:                                `keelhaul_readResults`,
+	address + `,[{"to":` + address + `}]`: `keelhaul_estimateCalls`,
+	`{"txs":["0x00"]}`:                    `eth_callBundle`,
+	`{"blockStateCalls":[{}]}`:            `eth_simulateV1`,
+	`{"to":` + address + `},"latest",{"tracer":"callTracer"}`: `debug_traceCall`,
+	hash + `,{"tracer":"callTracer"}`:                         `debug_traceTransaction`,
+
 	`"newHeads"`: `eth_subscribe`,
 	`"promises"`: `keelhaul_subscribe keelhaul_getEvents keelhaul_getFullPages`,
 	`"0x00"`:     `eth_sendRawTransaction eth_sendRawTransactionSync keelhaul_move`,

@@ -52,6 +52,7 @@ type outcome struct {
 	// revertData is what it has returned then, unless revertBytes is more than a result can have.
 	revertData  []byte
 	revertBytes int
+	mark        api.ResultMark // of the block up to this leg
 }
 
 // reads is a block's reader of the view below it. It notes each value, since the block's outcomes and writes follow from
@@ -162,6 +163,7 @@ func (b *block) run(leg engineapi.Leg) error {
 	if b.below.hasGuessed && b.firstGuess < 0 {
 		b.firstGuess = position
 	}
+	o.mark = markAfter(b.done(), &o, b.Time)
 	b.outcomes.Store(new(append(b.done(), o)))
 	return nil
 }

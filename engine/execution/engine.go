@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/ethdb"
 
 	"github.com/keelhaul/keelhaul/engine/pruning"
+	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 )
 
@@ -45,6 +46,8 @@ type pendingState struct {
 	// outcomes has those of each open block.
 	outcomes [][]outcome
 	certain  []int // from countCertain
+	// payments are those that are foreseen at the end of the last open block.
+	payments evm.Credits
 }
 
 var errNotFed = errors.New("the node has yet to name its open blocks")
@@ -90,6 +93,7 @@ func (e *Engine) run(ctx context.Context) {
 		pending := &pendingState{view: after, certain: countCertain(p, x.open)}
 		for _, b := range x.open {
 			pending.outcomes = append(pending.outcomes, b.done())
+			pending.payments = p.block(b.Number).Payments
 		}
 		e.update(func() {
 			e.followed, e.pending, e.err = p.version, pending, err

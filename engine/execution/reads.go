@@ -25,7 +25,7 @@ import (
 
 // pendingMethods are the methods that can read the state at "pending".
 var pendingMethods = []string{
-	"Call", "EstimateGas", "CreateAccessList", "GetBalance", "GetTransactionCount", "GetCode", "GetStorageAt",
+	"Call", "EstimateGas", "CreateAccessList", "GetBalance", "GetTransactionCount", "GetCode", "GetStorageAt", "SimulateV1",
 }
 
 // backendField is the name of the backend in the library's services.
@@ -36,6 +36,8 @@ type Reads struct {
 	engine  *Engine
 	backend *eth.EthAPIBackend
 	methods map[string]stockMethod // by the name in JSON-RPC
+	gasCap  uint64                 // for one call
+	stored  storedResults
 }
 
 type stockMethod struct {
@@ -45,7 +47,8 @@ type stockMethod struct {
 
 // NewReads returns the service. It fails if the library's services have changed their form.
 func NewReads(e *Engine, library *eth.Ethereum) (*Reads, error) {
-	r := &Reads{engine: e, backend: library.APIBackend, methods: map[string]stockMethod{}}
+	r := &Reads{engine: e, backend: library.APIBackend, methods: map[string]stockMethod{}, stored: newStoredResults()}
+	r.gasCap = r.backend.RPCGasCap()
 	for _, name := range pendingMethods {
 		inRPC := "eth_" + strings.ToLower(name[:1]) + name[1:]
 		for _, api := range library.APIs() {
@@ -73,22 +76,31 @@ func (r *Reads) AtPending(ctx context.Context, name string, params []json.RawMes
 	if err != nil {
 		return nil, notReadyError{err}
 	}
-	service := reflect.New(method.service.Type())
-	service.Elem().Set(method.service)
-	field := service.Elem().FieldByName(backendField)
-	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.ValueOf(pendingBackend{r.backend, pending.view}))
+	return method.callWith(ctx, pendingBackend{r.backend, pending.view}, params)
+}
 
-	args, err := method.decode([]reflect.Value{service, reflect.ValueOf(ctx)}, params)
+// callWith calls the method on a copy of its service that has another backend.
+func (m stockMethod) callWith(ctx context.Context, backend any, params []json.RawMessage) (any, error) {
+	service := reflect.New(m.service.Type())
+	service.Elem().Set(m.service)
+	field := service.Elem().FieldByName(backendField)
+	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.ValueOf(backend))
+
+	args, err := m.decode([]reflect.Value{service, reflect.ValueOf(ctx)}, params)
 	if err != nil {
 		return nil, invalidParamsError{err}
 	}
-	results := method.Func.Call(args)
-	err, _ = results[1].Interface().(error)
+	return m.call(args)
+}
+
+func (m stockMethod) call(args []reflect.Value) (any, error) {
+	results := m.Func.Call(args)
+	err, _ := results[1].Interface().(error)
 	return results[0].Interface(), err
 }
 
 // decode appends the arguments that params stand for. As in the library's server, only a pointer may be missing or null.
-func (m *stockMethod) decode(args []reflect.Value, params []json.RawMessage) ([]reflect.Value, error) {
+func (m stockMethod) decode(args []reflect.Value, params []json.RawMessage) ([]reflect.Value, error) {
 	first := len(args)
 	if most := m.Type.NumIn() - first; len(params) > most {
 		return nil, fmt.Errorf("too many arguments, want at most %d", most)

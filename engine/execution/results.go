@@ -67,22 +67,33 @@ func (e *Engine) Results(legs []promise.Leg, results *[]api.EarlyResult) error {
 
 // outcomeOf returns the outcome at a leg's position, if that is certain. It is known to be nil if there will never be one.
 func (p *pendingState) outcomeOf(leg *promise.Leg, recent []sealedBlock) (_ *outcome, isKnown bool) {
-	number, sealed := uint64(leg.BlockNumber), p.headers[0].Number.Uint64()
+	number, sealed := uint64(leg.BlockNumber), p.sealedNumber()
 	if number > sealed {
 		if i := number - sealed - 1; i < uint64(len(p.certain)) && int(leg.Position) < p.certain[i] {
 			return &p.outcomes[i][leg.Position], true
 		}
 		return nil, false
 	}
+	if outcomes, _ := p.recentOutcomes(number, recent); int(leg.Position) < len(outcomes) {
+		return &outcomes[leg.Position], true
+	}
+	return nil, true
+}
+
+// sealedNumber returns the number of the last sealed block below the state.
+func (p *pendingState) sealedNumber() uint64 { return p.headers[0].Number.Uint64() }
+
+// recentOutcomes returns those of a sealed block below the state, if that is among the recent ones.
+func (p *pendingState) recentOutcomes(number uint64, recent []sealedBlock) (_ []outcome, isRecent bool) {
 	for _, b := range recent {
-		if b.header.Number.Uint64() != number || int(leg.Position) >= len(b.outcomes) {
+		if b.header.Number.Uint64() != number {
 			continue
 		}
 		if header, err := p.headerAt(number); err == nil && header.Root == b.header.Root && header.TxHash == b.header.TxHash {
-			return &b.outcomes[leg.Position], true
+			return b.outcomes, true
 		}
 	}
-	return nil, true
+	return nil, false
 }
 
 // countCertain returns for how many of the first legs of each open block no forecast can change the outcome. The plan vouches for
@@ -112,18 +123,25 @@ func (o *outcome) encode() json.RawMessage {
 	if bytes > api.MaxResultBytes {
 		return nil
 	}
-	switch {
-	case errors.Is(o.failure, vm.ErrExecutionReverted):
-		r.Error, r.RevertData = o.failure.Error(), o.revertData
-		if reason, err := abi.UnpackRevert(o.revertData); err == nil {
-			r.Error += ": " + reason
-		}
-	case o.failure != nil:
-		r.Error = o.failure.Error()
-	}
+	failure := describeFailure(o.failure, o.revertData)
+	r.Error, r.RevertData = failure.Error, failure.RevertData
 	if r.To == nil {
 		r.ContractAddress = &o.receipt.ContractAddress
 	}
 	encoded, _ := json.Marshal(r) // No field can fail to encode.
 	return encoded
+}
+
+// describeFailure describes the error of the EVM, which may be nil.
+func describeFailure(err error, revertData []byte) (f api.Failure) {
+	switch {
+	case errors.Is(err, vm.ErrExecutionReverted):
+		f.Error, f.RevertData = err.Error(), revertData
+		if reason, err := abi.UnpackRevert(revertData); err == nil {
+			f.Error += ": " + reason
+		}
+	case err != nil:
+		f.Error = err.Error()
+	}
+	return f
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/valyala/fastjson"
 
-	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -73,7 +72,7 @@ func readBundle(
 		switch string(name) {
 		case "txs":
 		case "revertingTxHashes":
-			err = checkMayRevert(rules, r.Txs, v)
+			err = malformedUnless(isNull(v) || v.Type() == fastjson.TypeArray, "revertingTxHashes is a list")
 		case "droppingTxHashes", "builders":
 			// These only permit what never happens here: that a leg is dropped, or that the bundle is shared.
 			err = malformedUnless(isNull(v) || v.Type() == fastjson.TypeArray, string(name)+" is a list")
@@ -100,7 +99,7 @@ func readBundle(
 		}
 		return err
 	})
-	err = cmp.Or(err, checkTerms(r))
+	err = cmp.Or(err, checkTerms(r), checkMayRevert(rules, r, bundle.Get("revertingTxHashes")))
 	blocksAhead := uint64(genesis.DefaultBlocksAhead)
 	if last < math.MaxUint64 {
 		r.LastBlock = last
@@ -112,18 +111,22 @@ func readBundle(
 	return r, last <= rules.BlockAt(chain, now.UnixMilli()), err
 }
 
-// checkMayRevert refuses a revertingTxHashes that lacks a leg on an EVM chain. It asks that the bundle be left out if that
-// leg reverts, but a promise comes before the execution.
-func checkMayRevert(rules *genesis.Genesis, txs []ethtx.Tx, list *fastjson.Value) error {
-	if list.Type() != fastjson.TypeArray {
-		return malformedUnless(isNull(list), "revertingTxHashes is a list")
+// checkMayRevert refuses a revertingTxHashes that lacks a leg on an EVM chain, unless the request has mustSucceed. The list asks that
+// the bundle be left out if that leg reverts, but a promise comes before the execution. It may be nil.
+func checkMayRevert(rules *genesis.Genesis, r *protocol.Request, list *fastjson.Value) error {
+	if list == nil || list.Type() != fastjson.TypeArray {
+		return nil
+	}
+	txs := r.Txs
+	if r.Demand != protocol.MayRevert {
+		return malformedUnless(len(list.GetArray()) == 0, "mustSucceed lets no transaction revert, so revertingTxHashes must be empty")
 	}
 	for i := range txs {
 		chain, hash := &rules.Chains[rules.ChainByID(txs[i].ChainID)], crypto.Keccak256Hash(txs[i].Raw).Hex()
 		isHash := func(v *fastjson.Value) bool { return bytes.EqualFold(v.GetStringBytes(), []byte(hash)) }
 		if chain.IsEVM() && !slices.ContainsFunc(list.GetArray(), isHash) {
 			return refusal.Malformed.Because("on %s a bundle lands even if a transaction reverts; to accept that, list %s "+
-				"in revertingTxHashes", chain.Name, hash)
+				"in revertingTxHashes, or else set mustSucceed", chain.Name, hash)
 		}
 	}
 	return nil

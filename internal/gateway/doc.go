@@ -6,7 +6,8 @@
 //
 //   - A connection's requests reach the leader in the order in which they started, even if they are sent again after a
 //     failover.
-//   - One call is one request for a promise. A request that must wait does so in the leader's book.
+//   - One call is one request for a promise. A request that must wait does so in the leader's book. Only one with
+//     mustSucceed is forwarded again, after the book has refused it for an outdated trial.
 //   - A request that was ever forwarded ends in a receipt, in a refusal that the replicated log has confirmed, or in
 //     outcome_unknown. The gateway refuses a request by its own decision only if no sequencer has seen the request.
 //   - A request is not forwarded once its client is known to have gone, or may have given up during a stall.
@@ -51,6 +52,7 @@
 //   - loadshedder.go is step 2. request.go and bundle.go (eth_sendBundle) are step 3. pending.go and recovery.go are
 //     steps 4 to 7, and waiting.go has their queue. standing.go is the rule for overload.
 //   - gateway.go and outcome.go are steps 8 and 9.
+//   - trials.go tries a request with mustSucceed, between steps 4 and 5.
 //   - stall.go dates the requests that waited while the gateway stood still.
 //   - relay.go, network.go, subscribe.go and pages.go serve the methods that oracles or settlement members answer.
 //   - metrics.go defines the Prometheus metrics.

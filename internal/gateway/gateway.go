@@ -41,6 +41,7 @@ type gateway struct {
 	feed     *sequenced.Feed
 	wallets  *ethrpc.Endpoints
 	history  history
+	trials   trialLines
 	// chainsCheck comes before each answer that there is no such chain.
 	chainsCheck *chainsCheck
 	// senderLimits limits the rate of new promises for each sender's account.
@@ -105,6 +106,7 @@ func newGateway(n *node.Node) *gateway {
 	}
 	g.wallets = ethrpc.NewEndpoints(n.Net, g)
 	g.history = g.newHistory()
+	g.trials.byConnection = map[uint64]*trialLine{}
 	g.IsAbandoned = func(t *replyTarget) bool { return t.ctx.Err() != nil }
 	g.HintsOf = func(t *replyTarget) []byte { return t.hints }
 	g.AwaitedChains = func(t *replyTarget) protocol.ChainFilter { return t.request.AwaitedChains() }

@@ -167,6 +167,8 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 		}
 		detail := fmt.Sprintf("on %s, unless the transaction offers %d wei a gas", chain.Name, o.MinGasPrice())
 		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, MinGasPrice: o.MinGasPrice()}
+	case refusal.Contended:
+		return &outdatedTrial{o.Refusal.Because("on %s", chain.Name), int(o.Chain), o.OpenBlock()}
 	case refusal.BundleRequired:
 		return o.Refusal.Because("txs[%d] is bound to other legs or terms", o.Leg)
 	case refusal.Unsupported:

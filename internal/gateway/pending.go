@@ -138,5 +138,5 @@ func (g *gateway) enqueue(p *pendingRequest, reply jsonrpc.Reply) {
 		}
 	}
 	p.reply = reply
-	g.recovery.enqueue(p)
+	g.enqueueInOrder(p)
 }

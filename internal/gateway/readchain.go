@@ -10,7 +10,7 @@ import (
 )
 
 // readsOfAnyChain are the reads with which a client signs a leg, and learns its fate.
-var readsOfAnyChain = []string{"eth_getTransactionCount", "eth_getTransactionReceipt", "eth_getBlockByNumber"}
+var readsOfAnyChain = []string{"eth_getTransactionCount", "eth_getTransactionReceipt", "eth_getBlockByNumber", "keelhaul_estimateCalls"}
 
 // readChainMethod returns keelhaul_readChain, which serves clients that can call only one URL. A transport of viem is one.
 func (g *gateway) readChainMethod() jsonrpc.Method {
@@ -35,6 +35,10 @@ func (g *gateway) readChainMethod() jsonrpc.Method {
 		if !exists {
 			server, _ = servers.LoadOrStore(chain, g.wallets.Server(chain))
 		}
-		return g.untilChainLeaves(chain, server.(*jsonrpc.Server).Methods[name])(ctx, params)
+		method := server.(*jsonrpc.Server).Methods[name]
+		if method == nil {
+			return nil, refusal.Unsupported.Saying("only an EVM chain has %s", name)
+		}
+		return g.untilChainLeaves(chain, method)(ctx, params)
 	}
 }

@@ -40,7 +40,7 @@ func readPromiseRequest(rules *genesis.Genesis, params []*fastjson.Value, r *pro
 	return checkTerms(r)
 }
 
-const optionNames = "maxBlocksAhead, blocks, expiresAtMs, penalty, minPenalty, acceptLowerPenalty, beneficiary, salt and waitFor"
+const optionNames = "maxBlocksAhead, blocks, expiresAtMs, penalty, minPenalty, acceptLowerPenalty, beneficiary, salt, waitFor and mustSucceed"
 
 // options has the reader of each optional member of a request.
 var options = map[string]func(*fastjson.Value, *protocol.Request) error{
@@ -52,6 +52,7 @@ var options = map[string]func(*fastjson.Value, *protocol.Request) error{
 		}
 		return malformedUnless(ok && !n.IsZero(), "maxBlocksAhead is a hex quantity, of at least 0x1")
 	},
+	"mustSucceed": readDemand,
 	"blocks":      readBlocks,
 	"penalty":     readPenalty,
 	"beneficiary": readBeneficiary,

@@ -50,6 +50,12 @@ func (a *api) methodsWithGeth(engine *geth.Engine) jsonrpc.Methods {
 		"eth_getTransactionReceipt":   r.ofTransaction("eth_getTransactionReceipt"),
 		"eth_getRawTransactionByHash": r.rawTransaction,
 		"keelhaul_atPending":          atPending(methods),
+		"keelhaul_readResults":        r.readResults,
+		"keelhaul_estimateCalls":      r.estimateCalls,
+		"eth_callBundle":              r.callBundle,
+		"eth_simulateV1":              r.tool("eth_simulateV1"),
+		"debug_traceCall":             r.tool("debug_traceCall"),
+		"debug_traceTransaction":      r.traceTransaction,
 		"keelhaul_getResults":         r.results,
 	})
 	for name, blockAt := range map[string]int{
@@ -124,6 +130,8 @@ func (r *gethReads) pass(ctx context.Context, call func() (json.RawMessage, erro
 		return nil, err
 	case !isAnswer || answered.Code == engineapi.CodeNotReady || answered.Message == "transaction indexing is in progress":
 		return nil, r.errGethAway()
+	case answered.Code == engineapi.CodeTooLarge:
+		return nil, refusal.TooLarge.Saying("%s", answered.Message)
 	case answered.Code == engineapi.CodeTooManyLogs:
 		return nil, refusal.TooLarge.Because("the pending legs have too many such logs; name fewer addresses or topics")
 	}

@@ -40,7 +40,7 @@ type promisedKey struct{}
 // pendingMethods are those that keelhaul_atPending can call.
 var pendingMethods = []string{
 	"eth_call", "eth_createAccessList", "eth_estimateGas", "eth_getBalance", "eth_getCode", "eth_getLogs", "eth_getStorageAt",
-	"eth_getTransactionCount",
+	"eth_getTransactionCount", "eth_callBundle", "eth_simulateV1", "debug_traceCall", "keelhaul_estimateCalls",
 }
 
 // atPending returns the method keelhaul_atPending(cursor, method, params), which makes a read whose "pending" has the legs before
@@ -146,4 +146,28 @@ func (r *gethReads) results(ctx context.Context, p jsonrpc.Params) (any, error) 
 		return nil, r.errGethAway()
 	}
 	return results, nil
+}
+
+// readResults answers keelhaul_readResults(cursor), with an apitypes.ResultsPage. Without a cursor, that only names the present end.
+func (r *gethReads) readResults(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var from *apitypes.ResultCursor
+	if err := p.Bind(&from); err != nil {
+		return nil, err
+	}
+	h, err := r.heads()
+	if err != nil {
+		return nil, err
+	}
+	if from != nil && promise.BlockNumber(from.First) <= h.final {
+		if _, err := r.history.Block(promise.BlockNumber(from.First)); err != nil {
+			return nil, err
+		}
+	}
+	final, err := r.history.Block(h.final)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, engineapi.ReadTimeout)
+	defer cancel()
+	return r.callEngine(ctx, engineapi.MethodResultsAfter, from, hexutil.Uint64(h.final), final.Hash)
 }

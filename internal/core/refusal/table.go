@@ -204,13 +204,13 @@ var reasons = [Count]struct {
 	WouldRevert: {
 		"would_revert", WrongState,
 		"nothing was promised or paid; change the transactions, or send them again once the state has changed",
-		"With `mustSucceed`: a leg fails on the promised state. The error has its index as `data.leg`, and " +
+		"With [`mustSucceed`](evm.md#must-succeed): a leg fails on the promised state. The error has its index as `data.leg`, and " +
 			"what its contract returns as `data.revertData`.",
 	},
 	Contended: {
 		"contended", WrongState,
 		"other legs kept coming between the trial and the promise; nothing was promised or paid, so send the request again",
-		"With `mustSucceed`: the legs succeeded in each trial, but each was outdated before the promise.",
+		"With [`mustSucceed`](evm.md#must-succeed): the legs succeeded in each trial, but each was outdated before the promise.",
 	},
 	UnauthorizedBeneficiary: {
 		"unauthorized_beneficiary", WrongState,

@@ -22,6 +22,7 @@ import (
 // stateReads has the methods that read the latest state by default, and the index of their parameter for the block.
 var stateReads = map[string]int{
 	"eth_call": 1, "eth_createAccessList": 1, "eth_estimateGas": 1, "eth_getBalance": 1, "eth_getCode": 1, "eth_getStorageAt": 2,
+	"eth_simulateV1": 1, "debug_traceCall": 1,
 }
 
 // EarlyServer returns the handler for /chain/NAME/early of the EVM chain with that index.

@@ -8,7 +8,8 @@
 // ethrpc.go lists the methods and relays the reads. send.go implements eth_sendRawTransaction, and sync.go implements
 // eth_sendRawTransactionSync. Each such call is one request, which only the book orders.
 // lookup.go implements eth_getTransactionByHash, filters.go the filters,
-// results.go reads the early results of an EVM chain, and early.go serves them to wallets.
+// results.go reads the early results of an EVM chain, resultstream.go streams them, and early.go serves them to wallets.
+// tools.go has the traces and trials of such a chain.
 // subscribe.go implements eth_subscribe, and polls.go makes the reads with which wallets wait outlast an outage.
 package ethrpc
 
@@ -22,6 +23,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/holiman/uint256"
 	"github.com/valyala/fastjson"
 	"golang.org/x/sync/semaphore"
@@ -118,6 +120,7 @@ type endpoint struct {
 	// sending enforces maxSending.
 	sending *semaphore.Weighted
 	results resultReader
+	head    headPages
 }
 
 func (all *Endpoints) newEndpoint(chain int) *endpoint {
@@ -140,6 +143,7 @@ func (all *Endpoints) newEndpoint(chain int) *endpoint {
 		wholeBlockReads: fairqueue.NewQueue(maxWholeBlockReads),
 	}
 	e.results.ask = e.askForResults
+	e.head.kept = lru.NewCache[string, *api.ResultsPage](sharedPages)
 	e.startRestoring = sync.OnceFunc(func() { go e.restoreFilters(all.running) })
 	return e
 }
@@ -169,6 +173,7 @@ func (e *endpoint) server() *jsonrpc.Server {
 		methods[name] = func(ctx context.Context, p jsonrpc.Params) (any, error) { return e.relay(ctx, name, p) }
 	}
 	if e.isEVM() {
+		maps.Copy(methods, e.toolMethods())
 		methods["eth_getProof"] = func(ctx context.Context, p jsonrpc.Params) (any, error) {
 			return e.relay(ctx, "eth_getProof", p)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// Guarantees: G61.
 func TestATrialHoldsOnlyWhileNoWatchedLegHasComeSince(t *testing.T) {
 	const pool, other = 7, 8
 	for name, c := range map[string]struct {

@@ -12,7 +12,7 @@ import (
 )
 
 // maxNotificationBytes bounds one message of a subscription.
-const maxNotificationBytes = 64 << 10
+const maxNotificationBytes = 1 << 20
 
 // Subscribe calls a method that starts a subscription, on a WebSocket of its own, and passes the result of each
 // notification to take, which must not keep it. Subscribe returns the error of take, of the server or of the connection.

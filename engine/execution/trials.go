@@ -1,0 +1,219 @@
+package execution
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/tracing"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/eth/gasestimator"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// maxBlocksAhead is how many blocks after its state a bundle may be tried.
+	maxBlocksAhead = 64
+	// estimateError is the part by which the library's estimate may be too high, which saves most of its runs.
+	estimateError = 0.05
+	// A call that runs code gets 1/headroomDivisor more than its estimate, and the gas to fill one more slot, since other legs may
+	// come before it. What it leaves is refunded.
+	headroomDivisor, headroomGas = 4, params.SstoreSetGasEIP2200
+)
+
+// A trial runs transactions in a row on a view, and leaves no trace.
+type trial struct {
+	view    *view
+	state   *state.StateDB
+	machine *vm.EVM
+	count   int
+}
+
+// newTrial returns a trial, which stops when ctx ends. The caller must call end.
+func newTrial(ctx context.Context, v *view, config vm.Config) (_ *trial, end func() bool, _ error) {
+	s, err := v.newState(v)
+	if err != nil {
+		return nil, nil, notReadyError{err}
+	}
+	machine := vm.NewEVM(core.NewEVMBlockContext(v.header(), viewChain{v.chain, v}, nil), s, v.chain.Config(), config)
+	return &trial{view: v, state: s, machine: machine}, context.AfterFunc(ctx, machine.Cancel), nil
+}
+
+// run runs the next transaction. An error that is no notReadyError says that no block could have it.
+func (t *trial) run(ctx context.Context, hash common.Hash, message *core.Message) (*core.ExecutionResult, error) {
+	t.state.SetTxContext(hash, t.count, uint32(t.count+1))
+	t.count++
+	result, err := core.ApplyMessage(t.machine, message, core.NewGasPool(evm.HeaderGasLimit))
+	t.state.Finalise(t.machine.GetRules())
+	return result, cmp.Or(t.fault(ctx), err)
+}
+
+// fault returns an error if the trial has been cut short, which the EVM takes for a success, or if a read has failed.
+func (t *trial) fault(ctx context.Context) error {
+	if err := cmp.Or(ctx.Err(), t.state.Error()); err != nil {
+		return notReadyError{err}
+	}
+	return nil
+}
+
+// TryBundle implements engineapi.MethodTryBundle.
+func (r *Reads) TryBundle(ctx context.Context, order engineapi.BundleTrial) (*api.TriedBundle, error) {
+	tried := new(api.TriedBundle)
+	v, err := r.viewFor(&order, tried)
+	if err != nil {
+		return nil, err
+	}
+	t, end, err := newTrial(ctx, v, vm.Config{})
+	if err != nil {
+		return nil, err
+	}
+	defer end()
+	t.machine.Context.Time = cmp.Or(order.SeenTime, t.machine.Context.Time)
+	var hashes []common.Hash
+	first, fees, bytes := t.coinbaseBalance(), new(big.Int), 0
+	for i, raw := range order.Txs {
+		tx, tips, err := t.tryTx(ctx, raw)
+		if _, isFault := errors.AsType[notReadyError](err); isFault {
+			return nil, err
+		} else if err != nil {
+			return nil, fmt.Errorf("txs[%d]: %w", i, err)
+		}
+		tried.Results, hashes, tried.TotalGasUsed = append(tried.Results, tx), append(hashes, tx.TxHash), tried.TotalGasUsed+tx.GasUsed
+		fees.Add(fees, tips)
+		if bytes += len(*cmp.Or(tx.Value, &tx.RevertData)); bytes > engineapi.MaxToolBytes {
+			return nil, errTooMuchData
+		}
+		if tried.TotalGasUsed > r.gasCap {
+			return nil, tooLargeError{fmt.Errorf("the transactions use over %d gas, which is too much to try", r.gasCap)}
+		}
+	}
+	tried.BundleHash = promise.RequestID(hashes, common.Hash{})
+	tried.CoinbasePayments, tried.BundleGasPrice = t.paidSince(first, fees, tried.TotalGasUsed)
+	return tried, nil
+}
+
+// viewFor returns the view on which a bundle is to run, and describes it in tried.
+func (r *Reads) viewFor(order *engineapi.BundleTrial, tried *api.TriedBundle) (v *view, err error) {
+	var payments evm.Credits
+	if order.Parent != nil {
+		v, err = viewOf(r.engine.chain, *order.Parent)
+	} else if pending, failure := r.engine.pendingState(); failure != nil {
+		err = failure
+	} else {
+		v, payments, tried.StateLegs = pending.view, pending.payments, new(uint32(len(pending.outcomes[len(pending.outcomes)-1])))
+	}
+	if err != nil {
+		return nil, notReadyError{err}
+	}
+	last := v.header()
+	if tried.StateBlockNumber = last.Number.Uint64(); order.Number > tried.StateBlockNumber+maxBlocksAhead {
+		return nil, invalidParamsError{fmt.Errorf("blockNumber is at most %d after the block of the state", maxBlocksAhead)}
+	}
+	for number := tried.StateBlockNumber + 1; number <= order.Number; number, payments = number+1, nil {
+		if v, err = v.opening(engineapi.Context{Number: number, Time: order.Time, Coinbase: last.Coinbase}, payments); err != nil {
+			return nil, notReadyError{err}
+		}
+	}
+	tried.BlockNumber = v.header().Number.Uint64()
+	return v, nil
+}
+
+// tryTx runs a signed transaction, and also returns its tips.
+func (t *trial) tryTx(ctx context.Context, raw []byte) (tried api.TriedTx, tips *big.Int, _ error) {
+	tx, baseFee := new(types.Transaction), t.machine.Context.BaseFee
+	if err := tx.UnmarshalBinary(raw); err != nil {
+		return tried, nil, err
+	}
+	message, err := core.TransactionToMessage(tx, types.LatestSigner(t.view.chain.Config()), baseFee)
+	if err != nil {
+		return tried, nil, err
+	}
+	before := t.coinbaseBalance()
+	result, err := t.run(ctx, tx.Hash(), message)
+	if err != nil {
+		return tried, nil, err
+	}
+	tried = api.TriedTx{TxHash: tx.Hash(), FromAddress: message.From, ToAddress: tx.To(), GasUsed: result.UsedGas}
+	tips = new(big.Int).Sub(message.GasPrice.ToBig(), baseFee)
+	tips.Mul(tips, new(big.Int).SetUint64(result.UsedGas))
+	tried.CoinbasePayments, tried.GasPrice = t.paidSince(before, tips, result.UsedGas)
+	if tried.Failure = describeFailure(result.Err, result.Revert()); result.Err == nil {
+		tried.Value = new(hexutil.Bytes(result.Return()))
+	}
+	return tried, tips, nil
+}
+
+func (t *trial) coinbaseBalance() *big.Int {
+	return t.state.GetBalance(t.machine.Context.Coinbase).ToBig()
+}
+
+// paidSince returns what the coinbase has gained since it had a balance, and how much that is for each gas.
+func (t *trial) paidSince(balance, tips *big.Int, gas uint64) (_ api.CoinbasePayments, gasPrice string) {
+	gain := new(big.Int).Sub(t.coinbaseBalance(), balance)
+	paid := api.CoinbasePayments{CoinbaseDiff: gain.String(), GasFees: tips.String(), EthSentToCoinbase: new(big.Int).Sub(gain, tips).String()}
+	return paid, gain.Div(gain, new(big.Int).SetUint64(max(gas, 1))).String()
+}
+
+// EstimateCalls implements engineapi.MethodEstimateCalls. Each call runs after those before it.
+func (r *Reads) EstimateCalls(ctx context.Context, from common.Address, calls []api.PlannedCall) ([]api.Estimate, error) {
+	pending, err := r.engine.pendingState()
+	if err != nil {
+		return nil, notReadyError{err}
+	}
+	t, end, err := newTrial(ctx, pending.view, vm.Config{NoBaseFee: true})
+	if err != nil {
+		return nil, err
+	}
+	defer end()
+	estimates, bytes := make([]api.Estimate, len(calls)), 0
+	for i, call := range calls {
+		free := new(uint256.Int)
+		message := (&core.Message{
+			From: from, To: call.To, Value: (*uint256.Int)(&call.Value), Data: call.Data, GasPrice: free, GasFeeCap: free, GasTipCap: free,
+		}).SkipNonceCheck().SkipEOACheck()
+		// Whether the sender can pay is for the book to say.
+		if t.state.GetBalance(from).Lt(message.Value) {
+			t.state.SetBalance(from, message.Value.Clone(), tracing.BalanceChangeUnspecified)
+		}
+		if estimates[i].Gas = call.Gas; call.Gas == 0 {
+			estimates[i] = t.estimate(ctx, message)
+		}
+		// A call that fails changes nothing of note. It runs all the same, which shows whether a failed read is to blame.
+		message.GasLimit = cmp.Or(uint64(estimates[i].Gas), params.MaxTxGas)
+		_, _ = t.run(ctx, common.Hash{}, message)
+		if err := t.fault(ctx); err != nil {
+			return nil, err
+		}
+		if bytes += len(estimates[i].RevertData); bytes > engineapi.MaxToolBytes {
+			return nil, errTooMuchData
+		}
+	}
+	return estimates, nil
+}
+
+func (t *trial) estimate(ctx context.Context, message *core.Message) api.Estimate {
+	const most = params.MaxTxGas - promise.BindingGas
+	v := t.view
+	options := &gasestimator.Options{Config: v.chain.Config(), Chain: viewChain{v.chain, v}, Header: v.header(), State: t.state, ErrorRatio: estimateError}
+	gas, revertData, err := gasestimator.Estimate(ctx, message, options, most)
+	if err != nil {
+		return api.Estimate{Failure: describeFailure(err, revertData)}
+	}
+	if message.To == nil || t.state.GetCodeSize(*message.To) > 0 {
+		gas = min(gas+gas/headroomDivisor+headroomGas, most)
+	}
+	return api.Estimate{Gas: hexutil.Uint64(gas)}
+}

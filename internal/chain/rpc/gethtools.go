@@ -1,0 +1,134 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/chain/geth"
+	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// This file has the methods that trace, simulate or try transactions. Each takes a turn among the costly reads, as eth_call does.
+
+// maxTriedTxs is how many transactions eth_callBundle takes.
+const maxTriedTxs = 100
+
+// callEngine calls one of the engine's own methods.
+func (r *gethReads) callEngine(ctx context.Context, method string, params ...any) (jsonrpc.Encoded, error) {
+	return r.pass(ctx, func() (result json.RawMessage, err error) {
+		err = r.client.Call(ctx, &result, method, params...)
+		return result, err
+	})
+}
+
+// onState makes a call of the engine in its turn, on the state that a tag selects. call gets that state's shown block,
+// or nil for "pending", and returns the method and its parameters.
+func (r *gethReads) onState(ctx context.Context, which *blockTag, call func(shown *geth.BlockID) (string, []any)) (any, error) {
+	if which.isPending() {
+		if err := r.awaitPending(ctx); err != nil {
+			return nil, err
+		}
+		method, params := call(nil)
+		return r.execute(ctx, func(ctx context.Context) (jsonrpc.Encoded, error) { return r.callEngine(ctx, method, params...) })
+	}
+	number, err := r.resolveShown(ctx, which)
+	if err != nil {
+		return nil, err
+	}
+	b, err := r.history.Block(number)
+	if err != nil {
+		return nil, err
+	}
+	method, params := call(&geth.BlockID{Number: hexutil.Uint64(number), Hash: b.Hash})
+	return r.inTurn(r.read)(ctx, number, method, params...)
+}
+
+// tool returns eth_simulateV1 or debug_traceCall, whose second parameter selects the state.
+func (r *gethReads) tool(name string) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		var which *blockTag
+		if err := p.Bind(new(json.RawMessage), &which, new(*json.RawMessage)); err != nil {
+			return nil, err
+		}
+		return r.onState(ctx, which, func(shown *geth.BlockID) (string, []any) {
+			number := promise.BlockNumber(cmp.Or(shown, new(geth.BlockID)).Number)
+			return engineapi.MethodUseTool, []any{name, withBlock(p, 1, number), shown == nil}
+		})
+	}
+}
+
+// traceTransaction answers debug_traceTransaction. Like its data, a transaction's trace is private until its block is shown.
+func (r *gethReads) traceTransaction(ctx context.Context, p jsonrpc.Params) (any, error) {
+	found, err := r.ofTransaction("eth_getTransactionByHash")(ctx, p[:min(len(p), 1)])
+	if err != nil {
+		return nil, err
+	}
+	var tx struct{ BlockNumber hexutil.Uint64 }
+	if found == nil || json.Unmarshal(found.(jsonrpc.Encoded), &tx) != nil {
+		return nil, &jsonrpc.Error{Code: -32000, Message: "transaction not found"} // These are geth's.
+	}
+	return r.inTurn(r.read)(ctx, promise.BlockNumber(tx.BlockNumber)-1, engineapi.MethodUseTool, "debug_traceTransaction", p.Any(), false)
+}
+
+// A bundleToTry is the parameter of eth_callBundle.
+type bundleToTry struct {
+	Txs              []hexutil.Bytes
+	BlockNumber      hexutil.Uint64
+	StateBlockNumber *blockTag
+	Timestamp        uint64
+}
+
+// UnmarshalJSON refuses the fields that would not be honored.
+func (b *bundleToTry) UnmarshalJSON(text []byte) error {
+	type fields bundleToTry
+	return apitypes.UnmarshalStrictly(text, (*fields)(b))
+}
+
+// callBundle answers Flashbots' eth_callBundle.
+func (r *gethReads) callBundle(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var bundle bundleToTry
+	if err := p.Bind(&bundle); err != nil {
+		return nil, err
+	}
+	if len(bundle.Txs) == 0 || len(bundle.Txs) > maxTriedTxs || bundle.BlockNumber >= 1<<40 {
+		return nil, refusal.Malformed.Because("the method takes {txs, blockNumber?, stateBlockNumber?, timestamp?}, with 1 to %d txs", maxTriedTxs)
+	}
+	return r.onState(ctx, bundle.StateBlockNumber, func(shown *geth.BlockID) (string, []any) {
+		trial := engineapi.BundleTrial{Txs: bundle.Txs, Number: uint64(bundle.BlockNumber), SeenTime: bundle.Timestamp}
+		if shown != nil {
+			trial.Parent, trial.Number = &shown.Hash, max(trial.Number, uint64(shown.Number)+1)
+		}
+		rules := r.currentRules()
+		trial.Time = uint64(rules.SealMs(rules.ChainByID(r.rules.ChainID), promise.BlockNumber(trial.Number)) / 1000)
+		return engineapi.MethodTryBundle, []any{trial}
+	})
+}
+
+// estimateCalls answers keelhaul_estimateCalls(from, calls). Calls without data wait for nobody's legs.
+func (r *gethReads) estimateCalls(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var from common.Address
+	var calls []apitypes.PlannedCall
+	if err := p.Bind(&from, &calls); err != nil {
+		return nil, err
+	}
+	if len(calls) > apitypes.MaxEstimatedCalls {
+		return nil, refusal.TooLarge.Because("name at most %d calls", apitypes.MaxEstimatedCalls)
+	}
+	if slices.ContainsFunc(calls, apitypes.PlannedCall.NeedsPending) {
+		if err := r.awaitPending(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return r.execute(ctx, func(ctx context.Context) (jsonrpc.Encoded, error) {
+		return r.callEngine(ctx, engineapi.MethodEstimateCalls, from, calls)
+	})
+}

@@ -1,0 +1,57 @@
+package ethrpc
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// toolMethods returns the methods with which an EVM chain traces, simulates and tries transactions.
+func (e *endpoint) toolMethods() jsonrpc.Methods {
+	return jsonrpc.Methods{
+		"eth_simulateV1":         e.stateMethod("eth_simulateV1", 1),
+		"debug_traceCall":        e.stateMethod("debug_traceCall", 1),
+		"debug_traceTransaction": e.stateMethod("debug_traceTransaction", 2), // It names no block.
+		"eth_callBundle": func(ctx context.Context, p jsonrpc.Params) (any, error) {
+			var bundle struct{ StateBlockNumber json.RawMessage }
+			if p.Bind(&bundle) == nil && namesPending(bundle.StateBlockNumber) {
+				return e.relayAtPending(ctx, "eth_callBundle", p)
+			}
+			return e.relay(ctx, "eth_callBundle", p)
+		},
+		"keelhaul_estimateCalls": func(ctx context.Context, p jsonrpc.Params) (any, error) {
+			var calls []api.PlannedCall
+			if p.Bind(new(common.Address), &calls) == nil && slices.ContainsFunc(calls, api.PlannedCall.NeedsPending) {
+				return e.relayAtPending(ctx, "keelhaul_estimateCalls", p)
+			}
+			return e.relay(ctx, "keelhaul_estimateCalls", p)
+		},
+	}
+}
+
+// TryLegs runs signed transactions in a row on an EVM chain's pending state, once that has the legs before a cursor. They run in a
+// block, or in that of the state's last leg if that is later.
+func (all *Endpoints) TryLegs(
+	ctx context.Context, chain int, after protocol.Cursor, block promise.BlockNumber, txs []hexutil.Bytes,
+) (*api.TriedBundle, error) {
+	bundle := map[string]any{"txs": txs, "blockNumber": hexutil.Uint64(block), "stateBlockNumber": "pending"}
+	tried := new(api.TriedBundle)
+	err := all.of(chain).read(ctx, callTimeout, tried, "keelhaul_atPending", after, "eth_callBundle", []any{bundle})
+	if err == nil && (tried.StateLegs == nil || len(tried.Results) != len(txs)) {
+		err = errors.New("its answer is not whole")
+	}
+	if err != nil && !errors.Is(err, refusal.TooLarge) && !isOutage(err) {
+		err = refusal.Unavailable.Because("%s could not try the legs: %.200s", all.of(chain).name, err)
+	}
+	return tried, err
+}
