@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -406,6 +408,7 @@ func publicError(err error) error {
 	if !ok {
 		return err
 	}
+	revertData, _ := hexutil.Decode(e.Data.RevertData) // Most errors have none.
 	return &Error{
 		Code:          e.Code,
 		Message:       e.Message,
@@ -415,6 +418,8 @@ func publicError(err error) error {
 		NonceUnknown:  e.Data.NonceUnknown,
 		MinGasPrice:   uint64(e.Data.MinGasPrice),
 		LimitsPassed:  e.Data.LimitsPassed,
+		Leg:           int(e.Data.Leg),
+		RevertData:    revertData,
 	}
 }
 

@@ -55,6 +55,9 @@ type Error struct {
 	// LimitsPassed is set with ErrPruned if no copy of the request will be admitted, and none of its transactions is in a
 	// block. Only whether it had a promise that broke is unknown.
 	LimitsPassed bool
+	// Leg and RevertData are set with ErrWouldRevert: the index of the call that fails, and what its contract returns.
+	Leg        int
+	RevertData []byte
 	// TurnedAway is set if the node has objected to the whole message, such as to its API key. The Reason then says nothing
 	// of the call, or of an earlier copy of it.
 	TurnedAway bool

@@ -47,10 +47,27 @@ type Options struct {
 	// Result asks for each leg's Result, for which the receipt waits up to 250 ms. Future.Results and PromiseWithResults return
 	// them. It is no term of the promise.
 	Result bool `json:",omitzero"`
+	// MustSucceed has the legs tried on the promised state, and the request refused with ErrWouldRevert, at no cost, if one fails there.
+	// It is no term of the promise: no penalty covers a revert, and a bound leg does not commit to it.
+	MustSucceed Demand `json:",omitzero"`
 	// OnSigned is called each time that the client has signed the request, before it sends that version. Keep the argument
 	// in order to cancel, replace or repeat the request, also while it waits. If OnSigned fails, that version is not sent.
 	OnSigned func(Request) error `json:"-"`
 }
+
+// A Demand says how sure a request must be that its legs succeed. The zero Demand accepts a revert.
+type Demand string
+
+const (
+	// Likely admits a request only if no leg for one of its own recipients has come between its trial and its promise. On a busy chain,
+	// another leg may still come in between, and make it revert.
+	Likely Demand = "likely"
+	// Exact admits it only if no leg at all has come in between. On a busy chain, it ends in ErrContended.
+	Exact Demand = "exact"
+)
+
+// demands has the option mustSucceed of each Demand.
+var demands = map[Demand]any{"": nil, Likely: true, Exact: "exact"}
 
 // A ReceiptStage is how far a promise must have come before its receipt is returned.
 type ReceiptStage string
@@ -115,6 +132,9 @@ func (c *Client) AbsoluteOptions(ctx context.Context, o Options, called time.Tim
 	}
 	if o.WaitFor != "" && o.WaitFor != Committed && o.WaitFor != Delivered {
 		return o, fmt.Errorf("%w: WaitFor is %q, and not Committed or Delivered", ErrMalformed, o.WaitFor)
+	}
+	if _, isKnown := demands[o.MustSucceed]; !isKnown {
+		return o, fmt.Errorf("%w: MustSucceed is %q, and not Likely or Exact", ErrMalformed, o.MustSucceed)
 	}
 	if err := o.checkCover(); err != nil {
 		return o, err

@@ -39,8 +39,8 @@ type Call struct {
 	// Value is in wei.
 	Value *big.Int
 	Data  []byte
-	// Gas is the gas limit. Zero means the lowest valid limit, which includes the floor of EIP-7623. That runs no
-	// contract, so on an EVM chain a call with Data must set Gas. A binding adds its own gas.
+	// Gas is the gas limit. Zero means the lowest valid limit, which includes the floor of EIP-7623, and on an EVM chain
+	// what Client.EstimateGas gives. That takes a round trip, and with Data waits for the earlier legs to run. A binding adds its own gas.
 	Gas uint64
 
 	// Tip is the price per gas on top of the base fee, in wei. A call with a Tip pays exactly that, and is never
@@ -202,9 +202,13 @@ func (p *Pipeline) send(b *batch) {
 	var signed []*Future
 	// If no gateway tells a nonce, the rest of the batch fails with the same error, and does not wait again.
 	var outage error
-	for _, future := range b.requests {
-		if outage != nil {
-			future.err = outage
+	calls := make([][]Call, len(b.requests))
+	for i, future := range b.requests {
+		calls[i] = future.calls
+	}
+	unestimated := p.client.estimate(p.ctx, p.address, calls)
+	for i, future := range b.requests {
+		if future.err = cmp.Or(unestimated[i], outage); future.err != nil {
 			continue
 		}
 		future.err = p.sign(future, b.nonces)

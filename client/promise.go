@@ -196,13 +196,14 @@ func promiseParam(txs []*types.Transaction, o *Options) (any, error) {
 		Salt               common.Hash     `json:"salt,omitzero"`
 		WaitFor            ReceiptStage    `json:"waitFor,omitzero"`
 		Result             bool            `json:"result,omitzero"`
+		MustSucceed        any             `json:"mustSucceed,omitzero"`
 	}
 	param.MaxBlocksAhead = hexutil.Uint64(o.MaxBlocksAhead)
 	if o.MinPenalty != nil {
 		param.MinPenalty = (*hexutil.Big)(o.leastPenalty())
 	}
 	param.Penalty, param.Beneficiary = (*hexutil.Big)(o.Penalty), o.Beneficiary
-	param.AcceptLowerPenalty = true
+	param.AcceptLowerPenalty, param.MustSucceed = true, demands[o.MustSucceed]
 	param.Salt, param.WaitFor, param.Result = o.Salt, o.WaitFor, o.Result
 	for _, r := range o.Blocks {
 		param.Blocks = append(param.Blocks, blockRange{hexutil.Uint64(r.ChainID), hexutil.Uint64(r.Min), hexutil.Uint64(r.Max)})

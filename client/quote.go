@@ -29,7 +29,7 @@ type QuotedLeg struct {
 }
 
 // Quote returns the blocks and prices of the request that Pipeline.Send would make of the same arguments. It ignores
-// the options that limit blocks or time.
+// the options that limit blocks or time. It knows no sender, so for an EVM chain, pass the calls through EstimateGas first.
 func (c *Client) Quote(ctx context.Context, options Options, calls ...Call) (*Quote, error) {
 	if err := options.checkCover(); err != nil {
 		return nil, err

@@ -60,16 +60,21 @@ func readResults(text json.RawMessage, legs int) []*Result {
 		return results
 	}
 	for i, encoded := range answer.Results {
-		var r struct {
-			Status, GasUsed *hexutil.Uint64
-			Logs            []*types.Log
-			ContractAddress common.Address
-			Error           string
-			RevertData      hexutil.Bytes
-		}
-		if json.Unmarshal(encoded, &r) == nil && r.Status != nil && r.GasUsed != nil {
-			results[i] = &Result{*r.Status == 1, uint64(*r.GasUsed), r.Logs, r.ContractAddress, r.Error, r.RevertData}
-		}
+		results[i] = readResult(encoded)
 	}
 	return results
+}
+
+func readResult(encoded json.RawMessage) *Result {
+	var r struct {
+		Status, GasUsed *hexutil.Uint64
+		Logs            []*types.Log
+		ContractAddress common.Address
+		Error           string
+		RevertData      hexutil.Bytes
+	}
+	if json.Unmarshal(encoded, &r) != nil || r.Status == nil || r.GasUsed == nil {
+		return nil
+	}
+	return &Result{*r.Status == 1, uint64(*r.GasUsed), r.Logs, r.ContractAddress, r.Error, r.RevertData}
 }

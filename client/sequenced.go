@@ -40,20 +40,27 @@ func (c *Client) Sequenced(ctx context.Context, filter SequencedFilter) iter.Seq
 	return func(yield func(*promise.Receipt, error) bool) {
 		s := &sequencedStream{client: c, SequencedFilter: filter, yield: yield, began: time.Now()}
 		s.timelyUntil = s.began.Add(promptStart)
-		var err error
-		// The pool is the stream's own, because a gateway that has no promises to show may serve other calls well.
-		pool := rpcclient.NewPool(c.gateways.urls)
-		pool.Retry(ctx, rpcclient.Backoff{AfterRound: roundBackoff}, func(gateway string) rpcclient.Attempt {
-			err = s.follow(ctx, gateway)
-			if err == errLoopEnded || errors.Is(err, ErrPruned) || errors.Is(err, ErrNetworkReplaced) || isWrongRequest(err) {
-				return rpcclient.Done
-			}
-			return rpcclient.Failed
-		})
-		if err != errLoopEnded {
-			yield(nil, cmp.Or(ctx.Err(), err))
+		if err := c.followStream(ctx, func(gateway string) error { return s.follow(ctx, gateway) }); err != nil {
+			yield(nil, err)
 		}
 	}
+}
+
+// followStream reads a stream from one gateway after another, until no gateway would go on. It returns nil if the caller's loop has ended.
+func (c *Client) followStream(ctx context.Context, follow func(gateway string) error) (err error) {
+	// The pool is the stream's own, because a gateway that has nothing to show may serve other calls well.
+	pool := rpcclient.NewPool(c.gateways.urls)
+	pool.Retry(ctx, rpcclient.Backoff{AfterRound: roundBackoff}, func(gateway string) rpcclient.Attempt {
+		err = follow(gateway)
+		if err == errLoopEnded || errors.Is(err, ErrPruned) || errors.Is(err, ErrNetworkReplaced) || isWrongRequest(err) {
+			return rpcclient.Done
+		}
+		return rpcclient.Failed
+	})
+	if err == errLoopEnded {
+		return nil
+	}
+	return cmp.Or(ctx.Err(), err)
 }
 
 // A sequencedStream is one loop over Client.Sequenced. Its From advances with what it reads.

@@ -189,7 +189,7 @@ func (d *draft) paidGas(isBound bool) uint64 {
 // gasOn returns the call's gas limit, without that of a binding.
 func (c *Call) gasOn(chain Chain) (uint64, error) {
 	if chain.EVM && len(c.Data) > 0 && c.Gas == 0 {
-		return 0, fmt.Errorf("%w: %s runs contracts, so a call with data needs a gas limit", ErrMalformed, chain.Name)
+		return 0, fmt.Errorf("%w: %s runs contracts, so a call with data needs a gas limit in a quote or a replacement; EstimateGas gives one", ErrMalformed, chain.Name)
 	}
 	return cmp.Or(c.Gas, minGas(c.Data)), nil
 }

@@ -66,6 +66,7 @@ func (c *Client) recall(f *Future) (isUnresolved bool) {
 		f.copies.sent = new(*earlier.sent)
 		f.copies.sent.MinPenalty, f.copies.sent.Penalty = f.request.MinPenalty, f.request.Penalty
 		f.copies.sent.Beneficiary, f.copies.sent.WaitFor, f.copies.sent.Result = f.request.Beneficiary, f.request.WaitFor, f.request.Result
+		f.copies.sent.MustSucceed = f.request.MustSucceed
 	case isUnresolved:
 		f.copies = sentCopies{first: earlier.first, haveOtherLimits: true}
 	case f.calls != nil:

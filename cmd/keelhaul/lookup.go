@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"os"
 	"time"
 
@@ -107,10 +108,15 @@ func (c *sequencedCmd) Run(ctx context.Context) error {
 		}
 		filter.ChainID = chain.ChainID
 	}
-	err = interruptibly(ctx, func() error {
-		for receipt, err := range gateways.Sequenced(ctx, filter) {
+	return printStream(ctx, gateways.Sequenced(ctx, filter), func(receipt *promise.Receipt) []byte { return receipt.AppendJSON(nil) })
+}
+
+// printStream prints a line for each item of a stream, until that fails or the command is interrupted.
+func printStream[T any](ctx context.Context, stream iter.Seq2[T, error], encode func(T) []byte) error {
+	err := interruptibly(ctx, func() error {
+		for item, err := range stream {
 			if err == nil {
-				_, err = os.Stdout.Write(append(receipt.AppendJSON(nil), '\n'))
+				_, err = os.Stdout.Write(append(encode(item), '\n'))
 			}
 			if err != nil {
 				return err

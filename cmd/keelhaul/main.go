@@ -34,6 +34,7 @@ type cli struct {
 	ReportSplit reportSplitCmd `cmd:"" group:"Use it" help:"Collect the penalty for a bound leg that was included without its bundle."`
 
 	Sequenced    sequencedCmd    `cmd:"" group:"Use it" help:"Print the receipt of everybody's promises as they are made, one line of JSON for each."`
+	Results      resultsCmd      `cmd:"" group:"Use it" help:"Print what everybody's legs do on an EVM chain as they are executed, one line of JSON for each update."`
 	Lookup       lookupCmd       `cmd:"" group:"Use it" help:"Find a transaction's promise by its hash, and show how far it has come."`
 	OpenPromises openPromisesCmd `cmd:"" group:"Use it" help:"List a sender's promises that have no verdict yet, with their receipts."`
 	Statement    statementCmd    `cmd:"" group:"Use it" help:"List an address's promises, verdicts, penalties and payouts."`

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/client"
 )
@@ -19,7 +20,10 @@ func (c *sendCmd) printQuote(ctx context.Context, gateways *client.Client, calle
 	if err != nil {
 		return err
 	}
-	_, calls, err := c.calls(&options)
+	key, calls, err := c.calls(&options)
+	if err == nil {
+		calls, err = gateways.EstimateGas(ctx, crypto.PubkeyToAddress(key.PublicKey), calls...)
+	}
 	if err != nil {
 		return err
 	}

@@ -28,16 +28,18 @@ type sendCmd struct {
 	To     *checkedAddress `xor:"to" placeholder:"ADDRESS" help:"The recipient of each leg (default: the sender)."`
 	Value  etherAmount     `xor:"value" placeholder:"ETHER" help:"The amount of ether that each leg sends."`
 	Data   hexData         `xor:"data" placeholder:"HEX" help:"Each leg's call data."`
-	Gas    uint64          `xor:"gas" placeholder:"G" help:"Each leg's gas limit, which a contract needs (default: the lowest that is valid)."`
+	Gas    uint64          `xor:"gas" placeholder:"G" help:"Each leg's gas limit (default: an estimate on an EVM chain, and otherwise the lowest that is valid)."`
 	Key    *string         `env:"KEELHAUL_PRIVATE_KEY" placeholder:"HEX" help:"The sender's private key (default: a new one, which has funds on a local network)."`
 	Tx     signedTxs       `xor:"to,value,data,gas,price,tip,bind,quote,out-txs" placeholder:"HEX" help:"Send transactions that are signed already."`
 
 	Tip         gweiAmount `xor:"tip" placeholder:"GWEI" help:"Pay exactly this on top of the base fee, which buys a higher penalty (default: what the network asks)."`
 	MaxGasPrice gweiAmount `xor:"price" placeholder:"GWEI" help:"The highest gas price to pay when a chain is congested (default: 1000)."`
 	limitFlags
-	WaitFor *client.ReceiptStage `enum:"committed,delivered" placeholder:"STAGE" help:"When the receipt comes: once the request is committed (the default), or once its legs are delivered to their chains too."`
-	Bind    *bool                `xor:"bind" negatable:"" help:"Commit each leg to the others and to these terms, so that nobody can send it alone or on other terms (default: if there are several legs)."`
-	Quote   bool                 `xor:"quote" help:"Only print the blocks, the prices and the penalty that the request would get now."`
+	WaitFor     *client.ReceiptStage `enum:"committed,delivered" placeholder:"STAGE" help:"When the receipt comes: once the request is committed (the default), or once its legs are delivered to their chains too."`
+	MustSucceed bool                 `help:"Try the legs on the promised state first, and send nothing if one fails there."`
+	Exact       bool                 `help:"With --must-succeed: accept no other leg between the trial and the promise, which a busy chain may refuse."`
+	Bind        *bool                `xor:"bind" negatable:"" help:"Commit each leg to the others and to these terms, so that nobody can send it alone or on other terms (default: if there are several legs)."`
+	Quote       bool                 `xor:"quote" help:"Only print the blocks, the prices and the penalty that the request would get now."`
 
 	Out    string `type:"path" placeholder:"FILE" help:"Also save the receipt in this file."`
 	OutTxs string `type:"path" xor:"out-txs" placeholder:"FILE" help:"Before sending, save the signed transactions in this file, for the --tx of cancel and replace."`
@@ -63,8 +65,10 @@ func (c *sendCmd) checkFlags() error {
 	switch {
 	case len(c.Tx) > 0 && len(c.Chains) > 0:
 		return errors.New("a signed transaction names its own chain; give either chains or --tx")
-	case c.Quote && (c.Wait || c.WaitFor != nil || c.Result || c.Out != "" || c.OutTxs != "" || len(c.Block) > 0):
-		return errors.New("--quote prices the open blocks and sends nothing, so leave out --block, --out, --out-txs, --result, --wait and --wait-for")
+	case c.Exact && !c.MustSucceed:
+		return errors.New("--exact needs --must-succeed")
+	case c.Quote && (c.MustSucceed || c.Wait || c.WaitFor != nil || c.Result || c.Out != "" || c.OutTxs != "" || len(c.Block) > 0):
+		return errors.New("--quote prices the open blocks and sends nothing, so leave out --block, --must-succeed, --out, --out-txs, --result, --wait and --wait-for")
 	}
 	return c.check()
 }
@@ -168,6 +172,11 @@ func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client, c
 	if c.WaitFor != nil {
 		options.WaitFor = *c.WaitFor
 	}
+	if c.Exact {
+		options.MustSucceed = client.Exact
+	} else if c.MustSucceed {
+		options.MustSucceed = client.Likely
+	}
 	if len(c.Tx) > 0 {
 		receipt, err := gateways.Promise(ctx, c.Tx.list(), options)
 		return receipt, c.advise(err, c.Tx.list(), flagsFor(network, gateways.SentOptions(c.Tx.list(), options)))
@@ -259,6 +268,12 @@ func (c *sendCmd) advise(err error, txs []*types.Transaction, flags string) erro
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		if c.WaitFor != nil {
 			flags += " --wait-for " + string(*c.WaitFor)
+		}
+		if c.MustSucceed {
+			flags += " --must-succeed"
+		}
+		if c.Exact {
+			flags += " --exact"
 		}
 		err = fmt.Errorf("%w\nIt may have been promised. To stop it, give its --tx to keelhaul cancel. To find out without "+
 			"paying twice, send it again with --tx %s%s", err, strings.Join(inHex(txs), " --tx "), flags)

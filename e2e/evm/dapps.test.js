@@ -206,7 +206,7 @@ describe('an EVM chain', { concurrency: true }, () => {
   test('a transaction that reverts has kept its promise', async () => {
     const client = connect('tallis', account(6))
     const call = { chain: 'tallis', to: (await deploy(client, Token)).address, data: transferData(friend, 1001n) }
-    await assert.rejects(client.keelhaul.send({ calls: [call] }), /needs gas/)
+    await assert.rejects(client.keelhaul.send({ calls: [call] }), { reason: 'would_revert' })
     const receipt = await client.keelhaul.send({ calls: [{ ...call, gas: 100_000n }] })
     assert.equal((await client.keelhaul.waitForVerdict({ receipt })).status, 'honored')
     assert.equal((await client.getTransactionReceipt({ hash: receipt.promise.legs[0].txHash })).status, 'reverted')

@@ -49,6 +49,11 @@ func TestEVMChains(t *testing.T) {
 	t.Run("dapps", func(t *testing.T) {
 		t.Log(run(t, "env", "GATEWAY="+network.Gateway(0), "SDK="+sdk, "node", "--test", "e2e/evm/dapps.test.js"))
 	})
+	t.Run("tools", func(t *testing.T) {
+		t.Log(run(t, "env", "GATEWAY="+network.Gateway(0), "SDK="+sdk, "node", "--test", "e2e/evm/tools.test.js"))
+	})
+	t.Run("commands", func(t *testing.T) { theCommandsEstimateTryAndStream(t, network) })
+	t.Run("swap", func(t *testing.T) { theExampleSwapFillsNoSingleSide(t, network) })
 	t.Run("dashboard", func(t *testing.T) { theDashboardsSwapGetsPromises(t, network) })
 	t.Run("pack", aPackedHostRunsGeth)
 	t.Run("terms", func(t *testing.T) { aBoundBundleRunsOnGeth(t, network) })
@@ -63,7 +68,7 @@ const tenthKey = "2a871d0798f97d79848a013d4936a73bf4cc922c825d33c1cf7073dff6d409
 
 func theCommandsNameALegThatReverts(t *testing.T, network *harness.Network) {
 	const precompile = "0x0000000000000000000000000000000000000001" // It needs more gas than a transfer has.
-	sent := run(t, harness.Binary, "send", "quay", "--url", network.Gateway(0), "--key", tenthKey, "--to", precompile, "--wait")
+	sent := run(t, harness.Binary, "send", "quay", "--url", network.Gateway(0), "--key", tenthKey, "--to", precompile, "--gas", "21000", "--wait")
 	before, _, found := strings.Cut(sent, " has reverted or")
 	if !found {
 		t.Fatalf("send printed: %s", sent)
@@ -73,7 +78,7 @@ func theCommandsNameALegThatReverts(t *testing.T, network *harness.Network) {
 		t.Errorf("lookup printed: %s", shown)
 	}
 	harness.Eventually(t, "send prints an early result", func() error { // A busy machine may have none in time.
-		sent := run(t, harness.Binary, "send", "quay", "--url", network.Gateway(0), "--key", tenthKey, "--to", precompile, "--result")
+		sent := run(t, harness.Binary, "send", "quay", "--url", network.Gateway(0), "--key", tenthKey, "--to", precompile, "--gas", "21000", "--result")
 		if !strings.Contains(sent, `has failed with "out of gas", after 21000 gas`) {
 			return errors.New(sent)
 		}

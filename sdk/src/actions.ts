@@ -17,6 +17,7 @@ import { reportSplit, type Split } from './split.js'
 import type { Receipt } from './receipt.js'
 import { SettlementRecord } from './record.js'
 import { type Replacement, Replacer, watchOf } from './replace.js'
+import { type ResultsFilter, type ResultsUpdate, watchResults } from './result-stream.js'
 import type { NewReceipt } from './results.js'
 import { type SequencedFilter, sequenced } from './sequenced.js'
 import { type Withdrawal, type Withdrawals, Withdrawer, type WithdrawOptions } from './withdraw.js'
@@ -115,7 +116,7 @@ export type KeelhaulActions = {
   cancel(parameters: Originals & { maxGasPrice?: bigint }): Promise<Replacement>
   /** Says of each signed transaction whether it has landed in a final block, can never land, or neither yet. */
   getFates(parameters: { txs: readonly Hex[] }): Promise<Fate[]>
-  /** Returns the blocks and prices of the request that `send` would make. It ignores limits on blocks or time. */
+  /** Returns the blocks and prices of the request that `send` would make. It ignores limits on blocks or time, and estimates gas for the client's account. */
   quote(parameters: SendOptions & { calls: readonly Call[] }): Promise<Quote>
   /**
    * Returns the receipt of a recent request, such as a wallet's plain transaction. `requestId` computes the ID. `result` is the
@@ -179,6 +180,11 @@ export type KeelhaulActions = {
    * overridden the log. It also throws once the gateways refuse the API key, or serve another network.
    */
   sequenced(filter?: SequencedFilter): AsyncGenerator<Receipt>
+  /**
+   * Yields what everybody's legs do on an EVM chain, in order, as they are executed. Its first update comes at once, and a later one
+   * with each change. It neither skips nor repeats a result when it fails over, and waits through outages.
+   */
+  watchResults(filter: ResultsFilter): AsyncGenerator<ResultsUpdate>
   /** Yields the promises in the order in which they enter the record. It behaves as `watchVerdicts` does. */
   watchPromises(filter?: Filter): AsyncGenerator<Recorded>
   /**
@@ -245,7 +251,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
         await readHistory(() => watch.refresh())
         return watch.all.map(({ fate }) => fate)
       }, ['txs']),
-      quote: withReason((parameters) => turns.take(prepareQuote(pool, gateways, parameters))),
+      quote: withReason((parameters) => turns.take(prepareQuote(pool, gateways, parameters, client.account?.address))),
       getReceipt: withReason(
         ({ requestId, result }) => turns.take(() => gateways.receipt(requestId, cloneOptions({ result }).result)),
         ['requestId', 'result'],
@@ -271,6 +277,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       getOpenPromises: withReason(({ sender }) => readHistory(() => openPromises(pool, gateways, sender)), ['sender']),
       getStatement: withReason((p) => readHistory(() => accountStatement(pool, p.beneficiary, p.since)), ['beneficiary', 'since']),
       sequenced: (filter = {}) => streamWithReason(sequenced(pool, gateways, record, filter), filter, ['chainId', 'verify']),
+      watchResults: (filter) => streamWithReason(watchResults(pool, gateways, filter), filter, ['chainId', 'fromBlock', 'addresses']),
       watchPromises: (filter = {}) => streamWithReason(record.promises(filter), filter),
       watchVerdicts: (filter = {}) => streamWithReason(record.verdicts(filter), filter),
     }

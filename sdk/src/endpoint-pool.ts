@@ -82,7 +82,7 @@ type Answer = {
   result?: unknown
   error?: {
     message: string
-    data?: { reason?: Reason; chainId?: Hex; expectedNonce?: Hex; minGasPrice?: Hex; limitsPassed?: boolean }
+    data?: { reason?: Reason; chainId?: Hex; expectedNonce?: Hex; minGasPrice?: Hex; limitsPassed?: boolean; leg?: Hex; revertData?: Hex }
   }
 }
 
@@ -361,6 +361,8 @@ function resultOf(answer?: Answer): unknown {
   if (data.chainId) error.chainId = BigInt(data.chainId)
   if (data.expectedNonce) error.expectedNonce = Number(data.expectedNonce)
   if (data.minGasPrice) error.minGasPrice = BigInt(data.minGasPrice)
+  if (data.leg) error.leg = Number(data.leg)
+  if (data.revertData) error.revertData = data.revertData
   if (data.limitsPassed) error.limitsPassed = true
   throw error
 }

@@ -32,6 +32,10 @@ export class KeelhaulError extends Error {
    * it had a promise that broke is unknown.
    */
   declare limitsPassed?: boolean
+  /** Set with `would_revert`: the index of the call that fails. */
+  declare leg?: number
+  /** What its contract returns. viem's `decodeErrorResult` reads it. */
+  declare revertData?: Hex
   /** The `tag` with which to repeat a payout that has ended in `outcome_unknown`. */
   declare tag?: bigint
   /** Set if the node has objected to the whole message, such as to its API key. The reason then says nothing of the call. */

@@ -14,6 +14,7 @@ import {
   MayExpireError,
   NetworkReplacedError,
 } from './errors.js'
+import { estimateCalls, type Unestimated } from './estimate.js'
 import { chainById, isSameNetwork, type Network, parseNetwork, parseSlot, type Slot, withChainsOf } from './network.js'
 import { haveSameLimits, type Options, type Request, unmetOption } from './options.js'
 import { hashBatch, parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
@@ -234,6 +235,13 @@ export class Gateways {
     return slots
   }
 
+  /** Is `estimateCalls`. A chain that is unknown is left to the signing. */
+  async estimate(from: Address, requests: (readonly Unestimated[])[]): Promise<unknown[]> {
+    const names = [...new Set(requests.flat().map(({ chain }) => chain))]
+    const network = await this.network(({ chains }) => names.every((name) => chains.some((chain) => chain.name === name)))
+    return estimateCalls(this.pool, network, from, requests)
+  }
+
   /** The address must have a key. Unless it is told so, an EVM chain first executes all promised legs, which might create a contract there. */
   async nonce(chain: string, address: Address, { brief = false } = {}): Promise<number> {
     const method = { name: 'eth_getTransactionCount', path: `chain/${chain}`, brief, urgent: true }
@@ -313,6 +321,6 @@ function checkOptions(network: Network, receipt: Receipt, options: Options, belo
 /** Returns the copies of a call that asks for an earlier call's limits, as those were given or as they were sent. */
 function asRepeatOf(earlier: SentCopies | undefined, asked: Options): SentCopies | undefined {
   if (!earlier || !(haveSameLimits(asked, earlier.asked) || haveSameLimits(asked, earlier.sent))) return undefined
-  const { minPenalty, penalty, beneficiary, waitFor, result } = asked
-  return { ...earlier, sent: { ...earlier.sent, minPenalty, penalty, beneficiary, waitFor, result } }
+  const { minPenalty, penalty, beneficiary, waitFor, result, mustSucceed } = asked
+  return { ...earlier, sent: { ...earlier.sent, minPenalty, penalty, beneficiary, waitFor, result, mustSucceed } }
 }

@@ -25,6 +25,7 @@ export {
   type Wire,
 } from './receipt.js'
 export { NotReplacedError, type Replacement, type Winner } from './replace.js'
+export type { PlacedResult, ResultsFilter, ResultsUpdate } from './result-stream.js'
 export type { LegResult, NewReceipt } from './results.js'
 export type { SequencedFilter } from './sequenced.js'
 export { checkReceipt, type Validity, verifyReceipt, verifyReceiptAsOf } from './verify.js'

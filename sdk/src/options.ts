@@ -52,6 +52,12 @@ export type Options = {
   waitFor?: 'committed' | 'delivered'
   /** Asks for the receipt's `results`, for which it waits up to 250 ms. This is no term of the promise. */
   result?: boolean
+  /**
+   * Has the legs tried on the promised state, and the request refused with `would_revert`, at no cost, if one fails there. With
+   * `true`, a busy chain may still put a leg for another recipient in between. With `'exact'` it puts none, and refuses with
+   * `contended` instead. This is no term of the promise: no penalty covers a revert, and a bound leg does not commit to it.
+   */
+  mustSucceed?: boolean | 'exact'
 }
 
 /** A request for one promise that covers 1 to 16 signed transactions, on any of the chains. */
@@ -131,6 +137,10 @@ export function cloneOptions(options: Options): Options {
     result: (value) => {
       if (typeof value !== 'boolean') throw new TypeError('it must be true or false')
       return value || undefined // A gateway of release 5 refuses the option, even with its default.
+    },
+    mustSucceed: (value) => {
+      if (typeof value !== 'boolean' && value !== 'exact') throw new TypeError("it must be true, false or 'exact'")
+      return value || undefined
     },
     waitFor: (value) => {
       if (value !== 'committed' && value !== 'delivered') throw new RangeError("it must be 'committed' or 'delivered'")

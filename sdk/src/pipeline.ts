@@ -114,8 +114,14 @@ export class Pipeline {
   private async sendBatch(batch: Queued[]) {
     const pace = pacer()
     let pending: SignedRequest[] = []
-    for (const queued of batch) {
+    // A replacement is not estimated, since the promised state may have what it replaces.
+    const unestimated = await this.gateways.estimate(this.account.address, batch.map(({ calls, nonces }) => (nonces ? [] : calls)))
+    for (const [i, queued] of batch.entries()) {
       await pace()
+      if (unestimated[i]) {
+        queued.reject(unestimated[i])
+        continue
+      }
       try {
         pending.push(await this.sign(queued))
       } catch (error) {

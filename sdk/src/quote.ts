@@ -1,3 +1,4 @@
+import type { Address } from 'viem'
 import { min } from './amounts.js'
 import { withBindingGas } from './bundle.js'
 import type { EndpointPool } from './endpoint-pool.js'
@@ -24,11 +25,13 @@ type WireQuote = Omit<Wire<Quote>, 'legs'> & {
 }
 
 /** Copies the parameters of a quote, and returns the function that asks for it. */
-export function prepareQuote(pool: EndpointPool, gateways: Gateways, given: SendOptions & { calls: readonly Call[] }) {
+export function prepareQuote(pool: EndpointPool, gateways: Gateways, given: SendOptions & { calls: readonly Call[] }, from?: Address) {
   const { calls: givenCalls, ...givenOptions } = given
   const calls = cloneCalls(givenCalls)
   const { options, isBound } = cloneSendOptions(givenOptions, calls)
   return async (): Promise<Quote> => {
+    const [failure] = from ? await gateways.estimate(from, [calls]) : []
+    if (failure) throw failure
     const { network, drafts } = await draftCalls(gateways, calls)
     const legs = drafts.map(({ call: { to, data }, chain: { chainId }, gas }) => {
       return { chainId, to, data, gas: isBound ? withBindingGas(gas) : gas }

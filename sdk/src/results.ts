@@ -32,20 +32,23 @@ type WireResult = { status: Hex; gasUsed: Hex; logs: RpcLog[]; contractAddress?:
 
 /** Reads the results that have come with a receipt. One that cannot be read is null, since the receipt stands without it. */
 export function parseResults({ promise }: Receipt, answer: object): (LegResult | null)[] {
-  const { results } = answer as { results: WireResult[] }
-  return promise.legs.map((_, i) => {
-    try {
-      const { status, gasUsed, logs, contractAddress, error, revertData } = results[i] as WireResult
-      return {
-        status: parseQuantity(status) === 1n ? 'success' : 'reverted',
-        gasUsed: parseQuantity(gasUsed),
-        logs: logs.map((log) => formatLog(log)),
-        ...(contractAddress && { contractAddress: parseData(contractAddress, 20) }),
-        ...(error && { error }),
-        ...(revertData && { revertData }),
-      }
-    } catch {
-      return null
+  const { results } = answer as { results?: unknown[] }
+  return promise.legs.map((_, i) => parseResult(results?.[i]))
+}
+
+/** Returns a result, or null if there is none that can be read. */
+export function parseResult(result: unknown): LegResult | null {
+  try {
+    const { status, gasUsed, logs, contractAddress, error, revertData } = result as WireResult
+    return {
+      status: parseQuantity(status) === 1n ? 'success' : 'reverted',
+      gasUsed: parseQuantity(gasUsed),
+      logs: logs.map((log) => formatLog(log)),
+      ...(contractAddress && { contractAddress: parseData(contractAddress, 20) }),
+      ...(error && { error }),
+      ...(revertData && { revertData }),
     }
-  })
+  } catch {
+    return null
+  }
 }

@@ -1,16 +1,12 @@
-import { numberToHex } from 'viem'
-import { callTimeoutMs, type EndpointPool } from './endpoint-pool.js'
-import { isReason, isWrongRequest, KeelhaulError, NetworkReplacedError } from './errors.js'
+import type { EndpointPool } from './endpoint-pool.js'
+import { isReason } from './errors.js'
 import type { Gateways } from './gateways.js'
 import type { Link } from './link.js'
-import { pacer, sleep, unlessAborted } from './pacing.js'
+import { pacer, unlessAborted } from './pacing.js'
 import { parseQuantity, parseReceipt, type Receipt } from './receipt.js'
 import type { SettlementRecord } from './record.js'
+import { answers, endsStream, hexOf, notifications, silenceMs, SocketWatch } from './subscription.js'
 
-/** How long a gateway may be silent before the stream moves to the next. It reports its position four times a second. */
-const silenceMs = 2000
-/** The pause each time that every gateway has failed once more. */
-const roundBackoffMs = 100
 /** A WebSocket cannot be paused. With this many unread messages it is closed, and the stream later resumes. */
 const maxUnread = 8192
 /** How soon a gateway must name its position for that to count as the start of the loop. */
@@ -61,7 +57,7 @@ export async function* sequenced(
   let closeAllowanceMs: number | undefined
   /** Is set while `next` comes from a count of settlement's blocks, which goes too far back after an outage. */
   let count: 'untried' | 'pruned' | undefined
-  const sockets = { haveOpened: false, failingSinceMs: beganMs }
+  const sockets = new SocketWatch(gateways, signal)
   const pace = pacer()
   for (let attempt = 0; ; attempt++) {
     signal?.throwIfAborted()
@@ -82,8 +78,7 @@ export async function* sequenced(
         ageMs = BigInt(Math.ceil(timelyUntilMs - beganMs))
       }
       const options = { chainId: hexOf(chainId), from: hexOf(next), ageMs: hexOf(ageMs), progress: true }
-      const onOpen = () => (sockets.haveOpened = true)
-      for await (const result of notifications(links[attempt % links.length] as Link, options, signal, onOpen)) {
+      for await (const result of notifications(links[attempt % links.length] as Link, ['sequenced', options], sockets, maxUnread)) {
         if (next === undefined && performance.now() > timelyUntilMs) {
           needsRecord = ageMs !== undefined
           break
@@ -109,74 +104,6 @@ export async function* sequenced(
       else if (count === 'untried' && isReason(error, 'pruned')) count = 'pruned'
       else if (endsStream(error)) throw error
     }
-    if (signal?.aborted || (attempt + 1) % links.length !== 0) continue
-    // A WebSocket does not tell why its handshake was refused, but a call over HTTP does.
-    const askedMs = performance.now()
-    const isUp = (await answers(gateways.network(() => false), signal)) && performance.now() - askedMs < silenceMs
-    if (!isUp) sockets.failingSinceMs = performance.now()
-    if (!sockets.haveOpened && performance.now() - sockets.failingSinceMs > callTimeoutMs)
-      throw new KeelhaulError('unavailable', 'unavailable: the gateways answer, but open no WebSocket; check any proxy, or give webSocketFn')
-    await sleep(roundBackoffMs)
-  }
-}
-
-/** Reports whether no gateway will ever go on with a stream after this error. */
-function endsStream(error: unknown): boolean {
-  const isReplaced = error instanceof Error && error.cause instanceof NetworkReplacedError
-  return isReplaced || isReason(error, 'pruned') || isWrongRequest(error)
-}
-
-/** Reports whether a call succeeds, and throws only an error that ends the stream. */
-async function answers(call: Promise<unknown>, signal: AbortSignal | undefined): Promise<boolean> {
-  try {
-    await unlessAborted(call, signal)
-    return true
-  } catch (error) {
-    if (endsStream(error)) throw error
-    return false
-  }
-}
-
-const hexOf = (n: bigint | undefined) => (n === undefined ? undefined : numberToHex(n))
-
-/** Yields the results of one subscription until its socket ends, and throws the gateway's refusal if there is one. */
-async function* notifications(link: Link, options: object, signal: AbortSignal | undefined, onOpen: () => void) {
-  const socket = await link.openSocket()
-  const unread: string[] = []
-  const state = { isOpen: true, wake: () => {} }
-  const close = () => {
-    if (state.isOpen) {
-      state.isOpen = false
-      socket.close()
-    }
-    state.wake()
-  }
-  const call = { jsonrpc: '2.0', id: 1, method: 'keelhaul_subscribe', params: ['sequenced', options] }
-  socket.addEventListener('open', onOpen)
-  socket.addEventListener('open', () => socket.send(JSON.stringify(call)))
-  socket.addEventListener('message', ({ data }) => {
-    if (state.isOpen && unread.push(String(data)) >= maxUnread) close()
-    state.wake()
-  })
-  socket.addEventListener('error', close)
-  socket.addEventListener('close', close)
-  signal?.addEventListener('abort', close)
-  try {
-    while (!signal?.aborted && (state.isOpen || unread.length > 0)) {
-      const text = unread.shift()
-      if (text === undefined) {
-        const silence = setTimeout(close, silenceMs)
-        await new Promise<void>((resolve) => (state.wake = resolve))
-        clearTimeout(silence)
-        continue
-      }
-      const message = JSON.parse(text)
-      const error = message.error ?? message.params?.error
-      if (error) throw new KeelhaulError(error.data?.reason ?? 'unavailable', error.message)
-      if (message.params) yield message.params.result
-    }
-  } finally {
-    signal?.removeEventListener('abort', close)
-    close()
+    if (!signal?.aborted && (attempt + 1) % links.length === 0) await sockets.afterRound()
   }
 }

@@ -16,7 +16,11 @@ export type Call = Pricing & {
   to: Address
   value?: bigint
   data?: Hex
-  /** The gas limit, to which a binding adds its own. @default the lowest valid limit, with the floor of EIP-7623 */
+  /**
+   * The gas limit, to which a binding adds its own. An estimate takes a round trip, and with `data` waits for the earlier legs to run.
+   *
+   * @default an estimate on an EVM chain, and otherwise the lowest valid limit, with the floor of EIP-7623
+   */
   gas?: bigint
 }
 
@@ -57,7 +61,7 @@ export async function draftCalls(gateways: Gateways, calls: readonly Call[]) {
       throw new KeelhaulError('unknown_chain', `"${call.chain}" is none of ${names}`)
     }
     if (chain.engine === 'evm' && call.gas === undefined && (call.data ?? '0x') !== '0x')
-      throw new KeelhaulError('malformed', `malformed: ${chain.name} runs contracts, so a call with data needs gas`)
+      throw new KeelhaulError('malformed', `malformed: ${chain.name} runs contracts, so a call with data needs gas in a replacement, and in a quote without an account`)
     return { call, chain, gas: BigInt(call.gas ?? minGas(call.data)), nonce: 0, price: 0n }
   })
   return { network, drafts }

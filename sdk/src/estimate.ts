@@ -1,0 +1,50 @@
+import type { Address, Hex } from 'viem'
+import type { EndpointPool } from './endpoint-pool.js'
+import { KeelhaulError } from './errors.js'
+import type { Network } from './network.js'
+import { parseQuantity } from './receipt.js'
+
+/** What an estimate needs to know of a call. */
+export type Unestimated = { chain: string; to: Address; value?: bigint; data?: Hex; gas?: bigint }
+type Estimate = { gas?: Hex; error?: string; revert?: Hex }
+type Place = { call: Unestimated; request: number; leg: number }
+
+/**
+ * Sets `gas` in the calls of consecutive requests, where that needs an EVM, and returns the error of each request. Each call is
+ * tried after all promised legs and the calls before it.
+ */
+export async function estimateCalls(pool: EndpointPool, network: Network, from: Address, requests: (readonly Unestimated[])[]) {
+  const errors: unknown[] = requests.map(() => undefined)
+  const needsEstimate = ({ call }: Place) => call.gas === undefined && (call.data ?? '0x') !== '0x'
+  // A sender has no code.
+  const lacksGas = (place: Place) => needsEstimate(place) || (place.call.gas === undefined && String(place.call.to).toLowerCase() !== from.toLowerCase())
+  const all = requests.flatMap((calls, request) => calls.map((call, leg): Place => ({ call, request, leg })))
+  const estimateOn = async (chain: string) => {
+    const places = all.filter(({ call }) => call.chain === chain)
+    while (places.length > 0 && !lacksGas(places.at(-1) as Place)) places.pop()
+    if (places.length === 0) return
+    const accept = (estimates: Estimate[]) =>
+      places.map((_, i) => {
+        const { gas, error, revert } = estimates[i] as Estimate
+        return { gas: error ? undefined : parseQuantity(gas), error, revert }
+      })
+    // Payments without data hardly wait. They then get the gas of a plain transfer, and the sequencers say what is wrong with the chain.
+    const method = { name: 'keelhaul_estimateCalls', path: `chain/${chain}`, urgent: true, brief: !places.some(needsEstimate) }
+    try {
+      const planned = places.map(({ call: { to, value, data, gas } }) => ({ to, value: BigInt(value ?? 0), data, gas: BigInt(gas ?? 0) }))
+      for (const [i, { gas, error, revert = '0x' }] of (await pool.call(method, accept, from, planned)).entries()) {
+        const place = places[i] as Place
+        if (!lacksGas(place)) continue
+        if (gas !== undefined) place.call.gas = gas
+        else {
+          const message = `would_revert: a call fails on ${chain} with "${error}", so nothing was signed; to send it all the same, give its gas`
+          errors[place.request] ??= Object.assign(new KeelhaulError('would_revert', message), { leg: place.leg, revertData: revert })
+        }
+      }
+    } catch (error) {
+      for (const { request } of places.filter(needsEstimate)) errors[request] ??= error
+    }
+  }
+  await Promise.all(network.chains.filter(({ engine }) => engine === 'evm').map(({ name }) => estimateOn(name)))
+  return errors
+}
