@@ -15,6 +15,8 @@
 //   - In an extended run, payee.go takes and spends payouts, and payouts.go judges them. supply.go, stream.go and
 //     statements.go each record and judge one more guarantee.
 //
+// `check evm` does the same for the results of EVM chains: evm.go records, and evmjudge.go judges.
+//
 // `check play` runs fault schedules on one machine, and `check evaluate` checks those runs against their limits. These
 // two also use the keelhaul command, its reports, its logs and the layout of its data directories:
 //
@@ -100,7 +102,11 @@ func (c *judgeCmd) Run() error {
 
 // report judges a recording, prints the findings, and returns an error if any rule was violated.
 func (c *judgeCmd) report(recording *Recording) error {
-	f := judgeRecording(recording, c.Faults)
+	return judgeRecording(recording, c.Faults).report()
+}
+
+// report prints the findings, and returns an error if any rule was violated.
+func (f *findings) report() error {
 	fmt.Print(f)
 	if len(f.violations) > 0 {
 		return fmt.Errorf("%d of the guarantees did not hold", len(f.violations))
@@ -112,6 +118,7 @@ func main() {
 	command := kong.Parse(&struct {
 		Run      runCmd      `cmd:"" help:"Record clients on a running network, and judge the recording."`
 		Judge    judgeCmd    `cmd:"" help:"Judge a saved recording again."`
+		EVM      evmCmd      `cmd:"" help:"Record clients of the EVM chains on a running network, and judge their results."`
 		Play     playCmd     `cmd:"" help:"Run fault schedules on this machine, and keep their evidence."`
 		Evaluate evaluateCmd `cmd:"" help:"Check the evidence of played schedules against their limits."`
 	}{})

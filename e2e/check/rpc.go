@@ -20,6 +20,7 @@ type Refusal struct {
 		Reason        string
 		ChainID       number
 		ExpectedNonce *number `json:",omitempty"`
+		Leg           number  `json:",omitzero"`
 	}
 }
 

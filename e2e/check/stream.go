@@ -16,6 +16,8 @@ import (
 // streamSilence is how long the reader waits for a notification before it turns to the next gateway.
 const streamSilence = 3 * time.Second
 
+const maxNotificationBytes = 1 << 20
+
 // A Stream is what one subscriber to a chain's promises received, over all its connections.
 type Stream struct {
 	ChainID   number
@@ -36,6 +38,26 @@ func (r *recorder) followStream(ctx context.Context) {
 
 // readStream records the stream of one connection, and returns the error that ended it.
 func (r *recorder) readStream(ctx context.Context, url string) error {
+	stream := &r.recording.Stream // Only this goroutine changes it.
+	options := map[string]any{"chainId": stream.ChainID, "progress": true}
+	if stream.Next > 0 {
+		options["from"] = stream.Next
+	}
+	return subscribe(ctx, url, "sequenced", options, func(result struct {
+		Next    number
+		Promise *struct{ Sequence number }
+	}) {
+		r.locked(func() {
+			stream.Next = max(stream.Next, result.Next)
+			if p := result.Promise; p != nil {
+				stream.Sequences, stream.Next = append(stream.Sequences, p.Sequence), p.Sequence+1
+			}
+		})
+	})
+}
+
+// subscribe passes each notification of a topic to take, and returns the error that ended the connection.
+func subscribe[T any](ctx context.Context, url, topic string, options any, take func(T)) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	silence := time.AfterFunc(streamSilence, hangUp)
@@ -45,21 +67,14 @@ func (r *recorder) readStream(ctx context.Context, url string) error {
 		return err
 	}
 	defer conn.CloseNow()
-	stream := &r.recording.Stream // Only this goroutine changes it.
-	options := map[string]any{"chainId": stream.ChainID, "progress": true}
-	if stream.Next > 0 {
-		options["from"] = stream.Next
-	}
-	err = wsjson.Write(ctx, conn, rpcRequest("keelhaul_subscribe", "sequenced", options))
+	conn.SetReadLimit(maxNotificationBytes)
+	err = wsjson.Write(ctx, conn, rpcRequest("keelhaul_subscribe", topic, options))
 	for err == nil {
 		var m struct {
 			Error  *Refusal
 			Params struct {
 				Error  *Refusal
-				Result struct {
-					Next    number
-					Promise *struct{ Sequence number }
-				}
+				Result *T
 			}
 		}
 		if err := wsjson.Read(ctx, conn, &m); err != nil {
@@ -70,13 +85,9 @@ func (r *recorder) readStream(ctx context.Context, url string) error {
 				return refusal
 			}
 		}
-		silence.Reset(streamSilence)
-		r.locked(func() {
-			stream.Next = max(stream.Next, m.Params.Result.Next)
-			if p := m.Params.Result.Promise; p != nil {
-				stream.Sequences, stream.Next = append(stream.Sequences, p.Sequence), p.Sequence+1
-			}
-		})
+		if silence.Reset(streamSilence); m.Params.Result != nil {
+			take(*m.Params.Result)
+		}
 	}
 	return err
 }
