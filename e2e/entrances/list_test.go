@@ -108,7 +108,7 @@ func TestEveryMethodAndRouteOfTheSourceIsListed(t *testing.T) {
 		switch {
 		case err != nil:
 			return err
-		case entry.Name() == "testing" || entry.Name() == "geth": // These serve no public port.
+		case entry.Name() == "testing" || entry.Name() == "geth" || entry.Name() == "engineapi": // These serve no public port.
 			return fs.SkipDir
 		case filepath.Ext(path) != ".go" || strings.HasSuffix(path, "_test.go"):
 			return nil
