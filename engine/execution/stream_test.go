@@ -58,7 +58,7 @@ func TestAReaderIsToldOfEachChangeOfItsResults(t *testing.T) {
 			return one, two
 		}, "removed:1 1.0 final:1"},
 		"a leg is void": {func(one, two engineapi.Block) (_, _ engineapi.Block) {
-			one.Legs, two.Legs = []engineapi.Leg{one.Legs[0], {}, one.Legs[1]}, two.Legs
+			one.Legs = []engineapi.Leg{one.Legs[0], {}, one.Legs[1]}
 			return one, two
 		}, "removed:1 1.0 1.2 2.0 final:1"},
 		"the block has one more": {func(one, two engineapi.Block) (_, _ engineapi.Block) {

@@ -158,10 +158,9 @@ func (r *gethReads) readResults(ctx context.Context, p jsonrpc.Params) (any, err
 	if err != nil {
 		return nil, err
 	}
-	if from != nil && promise.BlockNumber(from.First) <= h.final {
-		if _, err := r.history.Block(promise.BlockNumber(from.First)); err != nil {
-			return nil, err
-		}
+	first := h.final + 1
+	if from != nil {
+		first = promise.BlockNumber(from.First)
 	}
 	final, err := r.history.Block(h.final)
 	if err != nil {
@@ -169,5 +168,5 @@ func (r *gethReads) readResults(ctx context.Context, p jsonrpc.Params) (any, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, engineapi.ReadTimeout)
 	defer cancel()
-	return r.callEngine(ctx, engineapi.MethodResultsAfter, from, hexutil.Uint64(h.final), final.Hash)
+	return r.readBlocks(ctx, first, h.final, engineapi.MethodResultsAfter, from, hexutil.Uint64(h.final), final.Hash)
 }
