@@ -32,6 +32,17 @@ func (w *world) campaign(a int) bool {
 	w.reach(a, term)
 	w.Tell("in term %d", int(term))
 	mc.role, mc.hasVoted = candidate, true
+	if !w.AsksEarly || w.isTrial {
+		w.voteForSelf(a)
+	}
+	return true
+}
+
+// voteForSelf makes a candidate's own vote durable, and counts it.
+func (w *world) voteForSelf(a int) bool {
+	if w.machines[a].role != candidate || w.viewOf(a, a).consents {
+		return false
+	}
 	w.write(a, func() { w.countVote(a, a) })
 	return true
 }
@@ -45,14 +56,16 @@ func (w *world) ask(a, b int) bool {
 	if !w.greet(a, b) || mc.role != candidate {
 		return true
 	}
-	if asked.term > mc.term || voting.MayHaveWon(mc.standing, uint64(mc.term), uint64(asked.term)) {
+	mayRepeat := w.Flaw == IntactRepeatsTerm && mc.standing == voting.Intact
+	if asked.term > mc.term || (!mayRepeat && voting.MayHaveWon(mc.standing, uint64(mc.term), uint64(asked.term))) {
 		w.reach(a, asked.term)
 		w.write(a, func() {})
 		return true
 	}
 	w.reach(b, mc.term)
-	grants := !asked.hasVoted && !mc.end().isBefore(asked.end())
-	asked.hasVoted = asked.hasVoted || grants
+	chosen := &w.viewOf(b, a).isChosen
+	grants := (!asked.hasVoted || *chosen) && !mc.end().isBefore(asked.end())
+	asked.hasVoted, *chosen = asked.hasVoted || grants, grants && w.AsksEarly
 	w.write(b, func() {
 		if grants {
 			w.countVote(a, b)

@@ -77,6 +77,9 @@ type Model struct {
 	Witnesses int
 	// HasEras makes each election by replicas that are not trusted take a term that was never used, as the sequencers do.
 	HasEras bool
+	// AsksEarly lets a candidate ask for votes before its own is durable, as Raft does. The others can then elect a replica
+	// whose disk has nothing of the term.
+	AsksEarly bool
 
 	Flaw Flaw
 	// Seeks makes the search pass over all violations but one, to show the worst that a flaw leads to.
@@ -136,6 +139,8 @@ const (
 	BelievesChains
 	// TakesNoEra lets two histories use one term.
 	TakesNoEra
+	// IntactRepeatsTerm lets an intact candidate have a vote again that it got before its start.
+	IntactRepeatsTerm
 
 	flawCount
 )
@@ -233,7 +238,8 @@ func (m *Model) steps() (all []explore.Step[state]) {
 			name string
 			do   func(int) bool
 		}{
-			{"campaigns", w.campaign}, {"proposes", w.propose}, {"writes its own entries", w.flush},
+			{"campaigns", w.campaign}, {"writes its own vote", w.voteForSelf},
+			{"proposes", w.propose}, {"writes its own entries", w.flush},
 			{"moves its tail to the directory", w.spill}, {"stops", w.stop}, {"is copied", w.copyToSpare}, {"boots", w.boot},
 		} {
 			add(fmt.Sprint(a, " ", step.name), func() bool { return step.do(a) })

@@ -33,6 +33,7 @@ var (
 	damage      = Model{Voters: 3, Terms: 1, Entries: 3, Crashes: 2, Damage: 2}
 	allFaults   = Model{Voters: 3, Terms: 1, Entries: 2, Crashes: 3, Damage: 3, LostAnchors: 3, CutAnchors: 1}
 	votes       = Model{Voters: 3, Terms: 2, Entries: 2, Crashes: 2, Damage: 1, LostAnchors: 1}
+	earlyVotes  = Model{Voters: 3, Terms: 2, Entries: 2, Crashes: 1, Damage: 1, AsksEarly: true}
 	truncation  = Model{Voters: 3, Terms: 2, Entries: 3, Crashes: 1, Damage: 1}
 	backup      = Model{Voters: 3, Terms: 2, Entries: 2, Crashes: 1, Damage: 1, Spare: Backup}
 	five        = Model{Voters: 5, Terms: 1, Entries: 2, Crashes: 3, Damage: 3}
@@ -73,6 +74,7 @@ var flawed = []Model{
 	members.with(AwaitsEveryWitness, StaysDown),
 	members.with(BelievesChains, StaysDown),
 	sequencers.with(TakesNoEra, MisjudgedFork),
+	earlyVotes.with(IntactRepeatsTerm, TwoLeaders),
 }
 
 func wantViolation(t *testing.T, m Model) {
@@ -105,7 +107,7 @@ func TestTheSearchFindsWhatEachRejectedDesignLacks(t *testing.T) {
 
 func TestAnIntactMajorityIsSafeAndRestartsFromEveryState(t *testing.T) {
 	models := []Model{
-		damage, allFaults, votes, truncation, backup, five, move, moveVotes, clone, members, sequencers, allGoBack,
+		damage, allFaults, votes, earlyVotes, truncation, backup, five, move, moveVotes, clone, members, sequencers, allGoBack,
 		allFaults.of(Serial), allFaults.of(Mixed), damage.of(Tail),
 	}
 	if *deep {
@@ -129,6 +131,8 @@ func deepModels() []Model {
 		{Voters: 3, Terms: 3, Entries: 2, Crashes: 2, Damage: 1, LostAnchors: 1},
 		{Voters: 5, Terms: 1, Entries: 3, Crashes: 3, Damage: 3},
 		{Voters: 3, Terms: 2, Entries: 3, Crashes: 1, Damage: 1, Spare: Backup},
+		{Voters: 3, Terms: 2, Entries: 3, Crashes: 2, Damage: 1, AsksEarly: true},
+		{Voters: 3, Terms: 3, Entries: 2, Crashes: 2, AsksEarly: true},
 		lateBarrier,
 		moveDamage,
 		{Voters: 3, Terms: 1, Entries: 2, Crashes: 2, Damage: 2, LostAnchors: 2, Spare: Move},

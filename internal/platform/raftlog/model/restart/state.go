@@ -171,6 +171,8 @@ type peer struct {
 
 	consents, owesMore, hasLostAnchor bool
 	standing                          voting.Standing
+	// isChosen says that this replica has voted for the name in its present term. Raft repeats such a vote.
+	isChosen bool
 	// isNewerThanAnswers says that a process has started under the name since a witness answered.
 	isNewerThanAnswers bool
 	// Only the checks see what the voter was like when it voted.
