@@ -13,8 +13,9 @@ import (
 
 // Raft sees only the entries that are in memory. When a follower needs older entries, raft pauses replication to that
 // follower and asks for a snapshot to be sent. If the leader's disk still has the entries, the leader sends them
-// instead. They are read off the event loop, and sent in one message for each tick. Raft resumes replication by itself
-// once the follower's acknowledgements reach the entries in memory.
+// instead. They are read off the event loop, and sent in one message for each tick. That spares the clients, so
+// there is no such pace while nothing can be committed without the follower. Raft resumes replication by itself once the
+// follower's acknowledgements reach the entries in memory.
 
 const (
 	// catchUpBytes is the least size of one message of old entries. With a tick of 5 ms it gives 200 MB/s, which is seven
@@ -75,17 +76,33 @@ func (r *Replica) sendOldEntries() {
 		if !c.reading {
 			c.next = max(c.next, progress.Match+1)
 		}
-		readable := min(r.applied.Index, r.durableIndex())
-		bytes := min(max(c.grown*3/2, catchUpBytes), maxCatchUpBytes)
-		switch {
-		case r.now.Sub(c.ackedAt) > r.catchUpTimeout():
+		if r.now.Sub(c.ackedAt) > r.catchUpTimeout() {
 			r.abandonCatchUp(id)
-		case !c.reading && c.next <= readable && len(c.unacked) < inflightBytes/bytes:
-			c.reading, c.grown = true, 0
-			send := func(entries []*pb.Entry) { r.sendReadEntries(id, c, entries) }
-			r.host.ReadEntries(c.next, readable, bytes, send)
+		} else {
+			r.readOldEntries(id, c)
 		}
 	}
+}
+
+// readOldEntries begins a catch-up's next read, unless one is under way, or the follower has enough to acknowledge.
+func (r *Replica) readOldEntries(id uint64, c *catchUp) {
+	readable := min(r.applied.Index, r.durableIndex())
+	bytes := min(max(c.grown*3/2, catchUpBytes), maxCatchUpBytes)
+	if !c.reading && c.next <= readable && len(c.unacked) < inflightBytes/bytes {
+		c.reading, c.grown = true, 0
+		r.host.ReadEntries(c.next, readable, bytes, func(entries []*pb.Entry) { r.sendReadEntries(id, c, entries) })
+	}
+}
+
+// awaitsCatchUp reports whether the voters that keep up with this leader are no majority.
+func (r *Replica) awaitsCatchUp() bool {
+	current := 0
+	for _, id := range r.store.Members.Voters {
+		match := r.progressOf(id).Match
+		keepsUp := match+1 >= r.store.First() && r.peer(id).Silence < r.ElectionTimeout
+		current += countIf(id == r.id || match == r.store.Last() || keepsUp)
+	}
+	return current < r.list.Majority()
 }
 
 // noteGrowth is given the size of each entry that is applied.
@@ -152,6 +169,9 @@ func (r *Replica) sendReadEntries(id uint64, c *catchUp, entries []*pb.Entry) {
 		Index: &previous.Index, LogTerm: &previous.Term, Entries: entries,
 		Commit: new(r.raft.BasicStatus().GetCommit()),
 	}))
+	if r.awaitsCatchUp() {
+		r.readOldEntries(id, c)
+	}
 }
 
 // progressOf returns raft's record of how much of the log a follower has.

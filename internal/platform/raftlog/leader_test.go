@@ -210,6 +210,29 @@ func TestAFollowerThatTheQuorumNeedsGoesFromOldEntriesToNewOnes(t *testing.T) {
 	}
 }
 
+// Guarantees: G17.
+func TestAFollowerThatTheQuorumNeedsGetsOldEntriesAsFastAsItTakesThem(t *testing.T) {
+	const next = 20_000
+	for _, diesLater := range []bool{false, true} {
+		e := elect(t, next)
+		if diesLater {
+			e.acknowledge(2, e.Position().Last.Index)
+			e.Propose(make([]byte, storedBytes))
+			for range e.ElectionTimeout/tick + 1 {
+				e.tick()
+				e.deliver(3, 0, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
+			}
+		}
+		e.rejectProbe(3, 1)
+		for e.tick(); len(e.host.reads) > 0; {
+			e.flush()
+		}
+		if got := (e.sent(3) - 1) * storedBytes; got != inflightBytes {
+			t.Errorf("the other follower dies later: %t, and this one got %d bytes in one tick", diesLater, got)
+		}
+	}
+}
+
 func TestFollowersThatAreBehindDoNotShareABudget(t *testing.T) {
 	const next, ticks = 20_000, 5
 	e := elect(t, next, "fourth", "fifth")
