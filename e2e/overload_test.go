@@ -3,13 +3,11 @@ package e2e
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +17,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
+	"golang.org/x/sys/unix"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -147,17 +146,21 @@ func TestOverloadFigures(t *testing.T) {
 	if !*measure {
 		t.Skip("run with -measure -v")
 	}
+	gateways, sequencers := []config.Role{config.Gateway}, []config.Role{config.Sequencer}
+	all := []config.Role{config.Gateway, config.Sequencer, config.ChainRole, config.Settlement, config.Oracle}
 	for _, c := range []struct {
 		name      string
-		confined  config.Role
+		confined  []config.Role
+		cores     int
 		gateways  int
 		addresses int
 		capacity  int // capacity is in requests a second.
 	}{
-		{"gateway-one-address", config.Gateway, 1, 1, 27_000},
-		{"gateway-many-addresses", config.Gateway, 1, 200, 27_000},
-		{"sequencers-one-address", config.Sequencer, 3, 1, 36_000},
-		{"sequencers-many-addresses", config.Sequencer, 3, 200, 36_000},
+		{"gateway-one-address", gateways, 1, 1, 1, 22_000},
+		{"gateway-many-addresses", gateways, 1, 1, 200, 22_000},
+		{"sequencers-one-address", sequencers, 1, 3, 1, 22_000},
+		{"sequencers-many-addresses", sequencers, 1, 3, 200, 22_000},
+		{"all-many-addresses", all, 4, 3, 200, 30_000},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			w, err := workload.Load("../workloads/overload.json")
@@ -165,13 +168,13 @@ func TestOverloadFigures(t *testing.T) {
 			w.Addresses = c.addresses
 			capacity := float64(c.capacity)
 			w.Phases = []workload.Phase{
-				{Seconds: 7, Rate: capacity / 2, RampTo: new(capacity * 6 / 5)},
+				{Seconds: 7, Rate: capacity / 2, RampTo: new(capacity * 3 / 2)},
 				{Seconds: 3, Rate: capacity / 4},
 				{Seconds: 10, Rate: 3 * capacity},
 				{Seconds: 3, Rate: capacity / 2},
 			}
 			network := harness.Start(t, devnet.Options{Gateways: c.gateways, Genesis: w.Shape})
-			confine(t, network, c.confined)
+			confine(t, network, c.confined, c.cores)
 			measureOverload(t, network, w)
 		})
 	}
@@ -188,25 +191,35 @@ func TestOverloadFigures(t *testing.T) {
 	})
 }
 
-// confine gives the nodes of a role the last core to share, and everything else the other cores.
-func confine(t *testing.T, network *harness.Network, role config.Role) {
-	t.Setenv("GOMAXPROCS", "2") // A node chooses this value on a machine with one core.
-	for _, name := range network.Config.Names(role) {
-		_, restart := inject(t, network, devnet.Fault{Do: "kill", Target: name})
-		restart()
-		awaitReady(t, network.Nodes())
+// confine gives the nodes of some roles the last few cores to share, and everything else the other cores.
+func confine(t *testing.T, network *harness.Network, roles []config.Role, count int) {
+	var usable unix.CPUSet
+	check(t, unix.SchedGetaffinity(0, &usable))
+	var cores []string
+	for core := 0; len(cores) < usable.Count(); core++ {
+		if usable.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	others, last := cores[:len(cores)-count], cores[len(cores)-count:]
+
+	t.Setenv("GOMAXPROCS", strconv.Itoa(max(count, 2))) // A node chooses this value on a machine with so few cores.
+	for _, node := range network.Nodes() {
+		if slices.Contains(roles, node.Role) {
+			_, restart := inject(t, network, devnet.Fault{Do: "kill", Target: node.Name})
+			restart()
+			awaitReady(t, network.Nodes())
+		}
 	}
 	check(t, os.Unsetenv("GOMAXPROCS"))
 
-	last := runtime.NumCPU() - 1
-	pin := func(pid int, cores string) {
-		check(t, exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", cores, strconv.Itoa(pid)).Run())
+	pin := func(pid int, cores []string) {
+		check(t, exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", strings.Join(cores, ","), strconv.Itoa(pid)).Run())
 	}
-	others := fmt.Sprint("0-", last-1)
 	pin(os.Getpid(), others)
 	for _, node := range network.Nodes() {
-		if node.Role == role {
-			pin(node.PID, strconv.Itoa(last))
+		if slices.Contains(roles, node.Role) {
+			pin(node.PID, last)
 		} else {
 			pin(node.PID, others)
 		}
@@ -239,9 +252,9 @@ func measureOverload(t *testing.T, network *harness.Network, w *workload.Workloa
 	for i, second := range r.Seconds[:len(light)] {
 		waits := light[i].waits
 		slices.Sort(waits)
-		t.Logf("second %2d: %6d offered, %6d receipts arrived, p50 %4.0f ms, p99 %4.0f ms; light client: median %3d ms, %d of %d failed; refused %v",
+		t.Logf("second %2d: %6d offered, %6d receipts arrived, p50 %4.0f ms, p99 %4.0f ms; light client: median %3d ms, longest %3d ms, %d of %d failed; refused %v",
 			i, second.Offered, second.Arrived, second.LatencyMs["p50"], second.LatencyMs["p99"],
-			waits[len(waits)/2].Milliseconds(), light[i].failed, len(waits), second.Refused)
+			waits[len(waits)/2].Milliseconds(), waits[len(waits)-1].Milliseconds(), light[i].failed, len(waits), second.Refused)
 	}
 	t.Logf("refusals took %v ms; %d elections, %d broken, %d unanswered; cores %v; peak MiB %v",
 		r.RefusalLatencyMs, r.LeaderChanges, r.Broken+r.Others.Broken, r.Unanswered, r.Cores, r.PeakMemoryMiB)
