@@ -1,6 +1,9 @@
 package disk
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// pieceBytes is the size of the pieces in which background writes reach the device, and pieceInterval is the least
@@ -29,11 +32,27 @@ const (
 
 // Hurried returns a file system whose background writers do not pause between their pieces. Each still has only one piece
 // in front of an fsync. It is for a node that cannot serve until it has written.
-func Hurried(fsys FS) FS { return hurriedFS{fsys} }
+func Hurried(fsys FS) FS {
+	hurried, _ := HurriedUntil(fsys)
+	return hurried
+}
 
-type hurriedFS struct{ FS }
+// HurriedUntil is Hurried for files that stay open afterwards. Their writers pause again once calm has been called.
+func HurriedUntil(fsys FS) (_ FS, calm func()) {
+	hurried := &hurriedFS{FS: fsys}
+	return hurried, func() { hurried.isCalm.Store(true) }
+}
 
-func (hurriedFS) Sleep(time.Duration) {}
+type hurriedFS struct {
+	FS
+	isCalm atomic.Bool
+}
+
+func (h *hurriedFS) Sleep(d time.Duration) {
+	if h.isCalm.Load() {
+		h.FS.Sleep(d)
+	}
+}
 
 // A pacer sends the pieces of a background writer to the device, one at a time. A piece that takes long has waited in
 // the same queue as the fsyncs that receipts wait for. So after a slow piece the pacer backs off, and lets that queue

@@ -115,7 +115,7 @@ func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stor
 		return err
 	})
 	opening.Go(func() (err error) {
-		logs, err = f.openLogs(own)
+		logs, err = f.openLogs(fsys, own)
 		return err
 	})
 	if err := opening.Wait(); err != nil {
@@ -212,7 +212,7 @@ func (f *Files) keepNewestState() (newest int, err error) {
 }
 
 // openLogs opens or creates the logs of a state directory, in parallel.
-func (f *Files) openLogs(state *stateDir) (logs checkpoint.Logs, err error) {
+func (f *Files) openLogs(fsys disk.FS, state *stateDir) (logs checkpoint.Logs, err error) {
 	if err := disk.MakeDir(f.fs, f.statePath(state.number)); err != nil {
 		return logs, err
 	}
@@ -221,7 +221,7 @@ func (f *Files) openLogs(state *stateDir) (logs checkpoint.Logs, err error) {
 	var opening errgroup.Group
 	for i, name := range names {
 		opening.Go(func() (err error) {
-			options := disk.Options{FS: f.fs, SegmentBytes: f.segmentBytes(16 << 20), KeepCached: true}
+			options := disk.Options{FS: fsys, SegmentBytes: f.segmentBytes(16 << 20), KeepCached: true}
 			state.logs[i], err = disk.Open(f.statePath(state.number, name), options)
 			return err
 		})
@@ -409,7 +409,9 @@ func (f *Files) Send(w io.Writer) error {
 // must adopt the checkpoint or Discard must remove it.
 func (f *Files) Receive(in *bufio.Reader, load func(*checkpoint.Reader) error) error {
 	state := &stateDir{number: f.own.Load().number + 1}
-	logs, err := f.openLogs(state)
+	hurried, calm := disk.HurriedUntil(f.fs) // If the leader is lost, nothing can be committed before this has ended.
+	defer calm()
+	logs, err := f.openLogs(hurried, state)
 	if err == nil {
 		state.Store, err = checkpoint.Receive(in, logs, f.entry, load)
 	}
