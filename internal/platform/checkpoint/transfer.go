@@ -3,7 +3,6 @@ package checkpoint
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,8 +10,6 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // A transfer is a sequence of chunks. Each chunk has a kind, a number, a length, and that many bytes of data.
@@ -172,82 +169,30 @@ func Receive(in *bufio.Reader, logs Logs, source EntrySource, load func(*Reader)
 	return s, s.commit(h)
 }
 
-// A chunk is one part of a transfer.
-type chunk struct {
-	kind   byte
-	number uint64
-	data   []byte
-}
-
-// chunksUnderWay is how many chunks may have been received and not yet stored.
-const chunksUnderWay = 8
-
-// receiveParts stores the chunks of a transfer in the logs, and returns the head, which it does not store. Each log has a
-// goroutine of its own, so that neither the other logs nor the connection wait for its writes.
+// receiveParts stores the chunks of a transfer in the logs, and returns the head, which it does not store.
 func (s *Store) receiveParts(in *bufio.Reader) (*head, error) {
-	free := make(chan []byte, chunksUnderWay)
-	for range chunksUnderWay {
-		free <- nil
-	}
-	writers, ctx := errgroup.WithContext(context.Background())
-	queues := make([]chan chunk, len(s.logs.Streams)+1) // The last is for the copies of entries.
-	for i := range queues {
-		queues[i] = make(chan chunk, chunksUnderWay)
-		writers.Go(func() error {
-			for c := range queues[i] {
-				if err := s.store(c); err != nil {
-					return err
-				}
-				free <- c.data
-			}
-			return nil
-		})
-	}
-	encodedHead, err := distribute(ctx, in, queues, free)
-	for _, queue := range queues {
-		close(queue)
-	}
-	if err = cmp.Or(writers.Wait(), err); err != nil {
-		return nil, err
-	}
-	return s.decodeHead(encodedHead)
-}
-
-// distribute reads each chunk into a free buffer and queues it for its log, until the head comes or ctx ends.
-func distribute(ctx context.Context, in *bufio.Reader, queues []chan chunk, free <-chan []byte) (encodedHead []byte, err error) {
-	copies := uint64(len(queues) - 1)
+	var buffer []byte
 	for {
-		var c chunk
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case c.data = <-free:
-		}
-		if c.kind, c.number, c.data, err = readChunk(in, c.data); err != nil {
+		kind, number, data, err := readChunk(in, buffer)
+		if err != nil {
 			return nil, err
 		}
-		switch isStream := c.number < copies; {
-		case c.kind == headChunk:
-			return c.data, nil
-		case c.kind == entryChunk:
-			queues[copies] <- c
-		case isStream && (c.kind == recordChunk || (c.kind == startChunk && len(c.data) == 8)):
-			queues[c.number] <- c
+		buffer = data
+		isStream := number < uint64(len(s.logs.Streams))
+		switch {
+		case kind == headChunk:
+			return s.decodeHead(data)
+		case kind == entryChunk:
+			_, err = s.addCopy(number, data)
+		case kind == recordChunk && isStream:
+			err = s.logs.Streams[number].Append(data)
+		case kind == startChunk && isStream && len(data) == 8:
+			err = s.logs.Streams[number].Reset(binary.BigEndian.Uint64(data))
 		default:
-			return nil, errors.New("the checkpoint has a part that this version does not know")
+			err = errors.New("the checkpoint has a part that this version does not know")
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
-}
-
-// store puts a chunk that distribute has accepted into its log.
-func (s *Store) store(c chunk) (err error) {
-	switch c.kind {
-	case entryChunk:
-		_, err = s.addCopy(c.number, c.data)
-	case recordChunk:
-		err = s.logs.Streams[c.number].Append(c.data)
-	case startChunk:
-		err = s.logs.Streams[c.number].Reset(binary.BigEndian.Uint64(c.data))
-	}
-	return err
 }
