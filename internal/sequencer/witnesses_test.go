@@ -380,6 +380,18 @@ func TestAnIntactMajorityServesBesideADeadSequencerAndADeadChain(t *testing.T) {
 	}
 }
 
+// Guarantees: G17.
+func TestASequencerThatHasRunAllAlongDoesNotWaitAgainForADeadLeader(t *testing.T) {
+	c := newCluster(t)
+	leader, restarted := c.leader(), c.follower()
+	leader.dead, restarted.dead = true, true
+	c.run(time.Second)
+	c.start(restarted)
+	if c.run(300 * time.Millisecond); !c.serves() {
+		t.Error("no replica serves:", c.problems())
+	}
+}
+
 func TestSequencersSayWhichSequencerTheyWaitFor(t *testing.T) {
 	c := newCluster(t)
 	c.replicas[2].dead = true

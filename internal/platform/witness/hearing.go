@@ -208,7 +208,7 @@ func (h *Hearing) Judge(end Point, isNew bool) (v Verdict) {
 		w := &v.Witnesses[i]
 		switch hasVoice := n.Kind != voting.OwnNode; {
 		case w.HasAnswered && !w.KnowsMore:
-		case h.isEarly && !w.HasAnswered:
+		case h.isEarly && !w.HasAnswered && !h.isLostVoter(n.Name):
 			v.Awaited = append(v.Awaited, n.Name)
 		case mayFound && hasVoice:
 			w.HasAnswered, w.KnowsMore = true, false
@@ -220,4 +220,10 @@ func (h *Hearing) Judge(end Point, isNew bool) (v Verdict) {
 		v.Needed = lacking
 	}
 	return v
+}
+
+// isLostVoter reports whether this replica has run all along, and has missed a voter for longer than lateAnswerWait already.
+func (h *Hearing) isLostVoter(name string) bool {
+	isLost := func(v raftlog.Voter) bool { return v.Name == name && !v.IsHeard }
+	return h.replica.Trust().IsTrusted && slices.ContainsFunc(h.replica.Voters(), isLost)
 }
