@@ -59,8 +59,8 @@ type Options struct {
 type Demand string
 
 const (
-	// Likely admits a request only if no leg for one of its own recipients has come between its trial and its promise. On a busy chain,
-	// another leg may still come in between, and make it revert.
+	// Likely tries to get a promise with no other leg between the trial and it. On a busy chain, another leg may come in between
+	// after all, and make it revert.
 	Likely Demand = "likely"
 	// Exact admits it only if no leg at all has come in between. On a busy chain, it ends in ErrContended.
 	Exact Demand = "exact"

@@ -15,7 +15,7 @@ import (
 const (
 	earlyIsFinal   rule = "an early result is the final one, unless an earlier leg was lost (G60)"
 	resultsStream  rule = "the stream has each final result once, and takes back only what has changed (G60)"
-	triedSucceeds  rule = "a request with mustSucceed succeeds, unless an earlier leg was lost (G61)"
+	triedSucceeds  rule = "a request with mustSucceed succeeds, unless an earlier leg was lost, or with true was sent at the same time (G61)"
 	revertIsTrue   rule = "would_revert is said only of a leg that fails on a promised state (G61)"
 	evmLeavesTrace rule = "a refusal on an EVM chain leaves no trace, and a repeat keeps its promise (G6, G10)"
 )
@@ -27,8 +27,8 @@ type evmJudge struct {
 	landed map[common.Hash]Location
 	// lost has the legs that a receipt or the stream has shown at a place which they have missed.
 	lost []Location
-	// firstSent has, for each count, when the request that made it was first sent.
-	firstSent map[int64]time.Time
+	// firstSent and received have, for each count, when the request that made it was first sent, and when it first had its receipt.
+	firstSent, received map[int64]time.Time
 }
 
 // An earlyReceipt is a receipt with its results.
@@ -48,6 +48,7 @@ func judgeEVM(r *EVMRecording) *findings {
 	f.addFigure("%d requests had the answers %v", len(r.Requests), outcomes)
 	for _, c := range r.Chains {
 		j := &evmJudge{findings: &f, EVMChain: c, landed: map[common.Hash]Location{}, firstSent: map[int64]time.Time{}}
+		j.received = map[int64]time.Time{}
 		j.index(r.Requests)
 		j.checkStream()
 		for _, request := range r.Requests {
@@ -89,7 +90,11 @@ func (j *evmJudge) index(requests []*EVMRequest) {
 		}
 		for _, tx := range request.Txs {
 			hash := crypto.Keccak256Hash(tx)
-			j.firstSent[j.countIn(j.finalAt(j.landed[hash], hash))] = request.Calls[0].Sent
+			count := j.countIn(j.finalAt(j.landed[hash], hash))
+			j.firstSent[count] = request.Calls[0].Sent
+			if i := slices.IndexFunc(request.Calls, func(c Call) bool { return c.Result != nil }); i >= 0 {
+				j.received[count] = request.Calls[i].Answered
+			}
 		}
 	}
 	for _, update := range j.Updates {
@@ -185,9 +190,12 @@ func (j *evmJudge) checkRequest(request *EVMRequest) {
 				j.expect(earlyIsFinal, isSameResult(receipt.Results[i], final) || j.isExcused(leg.Location, call.Sent),
 					"%+v had %+v, and ends with %+v", leg, receipt.Results[i], final)
 			}
-			// Only a call of the counter can make another revert, and each has that recipient. So even true guarantees success.
-			if request.MustSucceed != nil {
-				j.expect(triedSucceeds, final.Status == 1 || j.isExcused(leg.Location, request.Calls[0].Sent), "%+v has reverted", leg)
+			if sent := request.Calls[0].Sent; request.MustSucceed != nil {
+				// With true, a leg may be beaten by one that had no receipt yet when it was sent.
+				count, _ := j.fatalCount(request, i)
+				promised, wasReceived := j.received[count]
+				wasRaced := request.MustSucceed == true && count > 0 && (!wasReceived || !promised.Before(sent))
+				j.expect(triedSucceeds, final.Status == 1 || wasRaced || j.isExcused(leg.Location, sent), "%+v has reverted", leg)
 			}
 		}
 		if call.outcome() == "would_revert" {
@@ -201,24 +209,30 @@ func (j *evmJudge) checkRequest(request *EVMRequest) {
 	}
 }
 
-// checkRevert checks that the count had passed the limit of the leg that a refusal names, if the legs before that one count too.
-func (j *evmJudge) checkRevert(request *EVMRequest, call *Call) {
-	leg, earlier := int(call.Refusal.Data.Leg), int64(0)
-	for i, raw := range request.Txs[:min(leg+1, len(request.Txs))] {
+// fatalCount returns the lowest count at which a leg reverts, given the request's earlier legs. It is noLimit for a leg that never does, and
+// for one of another chain, which isOwn then tells.
+func (j *evmJudge) fatalCount(request *EVMRequest, leg int) (count int64, isOwn bool) {
+	var earlier int64
+	for i, raw := range request.Txs {
 		var tx types.Transaction
-		if tx.UnmarshalBinary(raw) != nil || number(tx.ChainId().Uint64()) != j.ChainID {
-			continue
-		}
-		if isCall := *tx.To() == j.Counter; i < leg && isCall {
+		isOwn = tx.UnmarshalBinary(raw) == nil && number(tx.ChainId().Uint64()) == j.ChainID
+		switch isCall := isOwn && *tx.To() == j.Counter; {
+		case i == leg && isCall:
+			return common.Hash(tx.Data()).Big().Int64() + 1 - earlier, true
+		case i == leg:
+			return noLimit, isOwn
+		case isCall:
 			earlier++
-		} else if i == leg {
-			needed := int64(noLimit)
-			if isCall {
-				needed = common.Hash(tx.Data()).Big().Int64() + 1 - earlier
-			}
-			sent, wasReached := j.firstSent[needed]
-			isTrue := needed <= 0 || wasReached && sent.Before(call.Answered) || j.isExcused(Location{BlockNumber: noLimit}, call.Sent)
-			j.expect(revertIsTrue, isTrue && request.MustSucceed != nil, "at %s, %s had not counted to %d", timeOfDay(call.Answered), j.Name, needed)
 		}
+	}
+	return noLimit, true
+}
+
+// checkRevert checks that the count had passed the limit of the leg that a refusal names.
+func (j *evmJudge) checkRevert(request *EVMRequest, call *Call) {
+	if count, isOwn := j.fatalCount(request, int(call.Refusal.Data.Leg)); isOwn {
+		sent, wasReached := j.firstSent[count]
+		isTrue := count <= 0 || wasReached && sent.Before(call.Answered) || j.isExcused(Location{BlockNumber: noLimit}, call.Sent)
+		j.expect(revertIsTrue, isTrue && request.MustSucceed != nil, "at %s, %s had not counted to %d", timeOfDay(call.Answered), j.Name, count)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/lru"
+	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/holiman/uint256"
 
@@ -247,6 +248,7 @@ func (p *pager) storedOutcomes(header *types.Header) ([]outcome, error) {
 	if body == nil || len(receipts) != len(body.Transactions) {
 		return nil, fmt.Errorf("block %d cannot be read", header.Number)
 	}
+	core.SenderCacher().Recover(types.LatestSigner(p.chain.Config()), body.Transactions)
 	outcomes := make([]outcome, len(receipts))
 	for i, receipt := range receipts {
 		outcomes[i] = outcome{tx: body.Transactions[i], receipt: receipt, gasPrice: uint256.MustFromBig(receipt.EffectiveGasPrice)}

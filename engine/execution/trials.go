@@ -178,6 +178,9 @@ func (r *Reads) EstimateCalls(ctx context.Context, from common.Address, calls []
 		return nil, err
 	}
 	defer end()
+	// The library copies its state for each run. So it gets an empty one above the writes so far, or the time would be quadratic.
+	written := newRecorder(t.state)
+	t.machine.StateDB = written
 	estimates, bytes := make([]api.Estimate, len(calls)), 0
 	for i, call := range calls {
 		free := new(uint256.Int)
@@ -185,11 +188,16 @@ func (r *Reads) EstimateCalls(ctx context.Context, from common.Address, calls []
 			From: from, To: call.To, Value: (*uint256.Int)(&call.Value), Data: call.Data, GasPrice: free, GasFeeCap: free, GasTipCap: free,
 		}).SkipNonceCheck().SkipEOACheck()
 		// Whether the sender can pay is for the book to say.
-		if t.state.GetBalance(from).Lt(message.Value) {
-			t.state.SetBalance(from, message.Value.Clone(), tracing.BalanceChangeUnspecified)
+		if lacking, isCovered := new(uint256.Int).SubOverflow(message.Value, t.state.GetBalance(from)); !isCovered {
+			written.AddBalance(from, lacking, tracing.BalanceChangeUnspecified)
 		}
-		if estimates[i].Gas = call.Gas; call.Gas == 0 {
-			estimates[i] = t.estimate(ctx, message)
+		if err = written.endStep(); err == nil && call.Gas == 0 {
+			estimates[i], err = estimate(ctx, t.view.with(written.layer), message)
+		} else {
+			estimates[i].Gas = call.Gas
+		}
+		if err != nil {
+			return nil, notReadyError{err}
 		}
 		// A call that fails changes nothing of note. It runs all the same, which shows whether a failed read is to blame.
 		message.GasLimit = cmp.Or(uint64(estimates[i].Gas), params.MaxTxGas)
@@ -204,16 +212,19 @@ func (r *Reads) EstimateCalls(ctx context.Context, from common.Address, calls []
 	return estimates, nil
 }
 
-func (t *trial) estimate(ctx context.Context, message *core.Message) api.Estimate {
+func estimate(ctx context.Context, v *view, message *core.Message) (api.Estimate, error) {
 	const most = params.MaxTxGas - promise.BindingGas
-	v := t.view
-	options := &gasestimator.Options{Config: v.chain.Config(), Chain: viewChain{v.chain, v}, Header: v.header(), State: t.state, ErrorRatio: estimateError}
+	s, err := v.newState(v)
+	if err != nil {
+		return api.Estimate{}, err
+	}
+	options := &gasestimator.Options{Config: v.chain.Config(), Chain: viewChain{v.chain, v}, Header: v.header(), State: s, ErrorRatio: estimateError}
 	gas, revertData, err := gasestimator.Estimate(ctx, message, options, most)
 	if err != nil {
-		return api.Estimate{Failure: describeFailure(err, revertData)}
+		return api.Estimate{Failure: describeFailure(err, revertData)}, nil
 	}
-	if message.To == nil || t.state.GetCodeSize(*message.To) > 0 {
+	if message.To == nil || s.GetCodeSize(*message.To) > 0 {
 		gas = min(gas+gas/headroomDivisor+headroomGas, most)
 	}
-	return api.Estimate{Gas: hexutil.Uint64(gas)}
+	return api.Estimate{Gas: hexutil.Uint64(gas)}, s.Error()
 }

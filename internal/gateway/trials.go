@@ -28,10 +28,17 @@ import (
 // still holds. Otherwise it is tried again. Even a request whose trial has failed goes to the book, which may have its earlier
 // promise, or a better reason to refuse it. journal/must-succeed.md has the options and the figures.
 
+// watches has, for each demand, what each of its trials watches. Only WatchAll guards against a rival who reaches the same contracts by a way
+// of its own, but a busy chain lets no such trial pass, and a busy contract none with WatchRecipients. The last is for a block that closes.
+var watches = map[protocol.Demand][]protocol.Watch{
+	protocol.MustSucceed:        {protocol.WatchAll, protocol.WatchAll, protocol.WatchRecipients, protocol.WatchNone, protocol.WatchNone},
+	protocol.MustSucceedExactly: slices.Repeat([]protocol.Watch{protocol.WatchAll}, 5),
+}
+
 const (
-	// maxTrials is how often one request is tried. The first exactTrials hold only if no leg at all comes in between, which also
-	// guards against a rival who reaches the same contracts by a way of its own. A busy chain lets none of those pass.
-	maxTrials, exactTrials = 4, 2
+	// quickTrials is how many trials take the chain's state as it is. The later ones first ask the leader which legs it must have, in case
+	// the earlier ones were outdated because the chain gets its legs late.
+	quickTrials = 3
 	// trialTimeout is how long after its arrival a request may still be tried. It must then pass the recovery queue.
 	trialTimeout = maxQueueWait - 500*time.Millisecond
 )
@@ -174,14 +181,13 @@ func (g *gateway) tryAndForward(p *pendingRequest) {
 		return
 	}
 	blocks := map[int]promise.BlockNumber{} // those that the book has named, by chain
-	for trials := 1; ; trials++ {
+	for left, made := watches[r.Demand], 0; ; left, made = left[1:], made+1 {
 		var failure error
-		// The last trial makes sure of its state, in case the earlier ones were outdated because the chain gets its legs late.
-		r.Trial, failure = g.try(p, chains, blocks, trials == maxTrials)
-		r.Trial.WatchesAll = r.Demand == protocol.MustSucceedExactly || trials <= exactTrials
+		r.Trial, failure = g.try(p, chains, blocks, made >= quickTrials)
+		r.Trial.Watches = left[0]
 		result, err := g.forwardCopy(p)
 		outdated, isOutdated := errors.AsType[*outdatedTrial](err)
-		if isOutdated && trials < maxTrials && g.backlog.add(p.units) {
+		if isOutdated && len(left) > 1 && g.backlog.add(p.units) {
 			blocks[outdated.chain] = outdated.block
 			continue
 		}

@@ -54,7 +54,7 @@ export type Options = {
   result?: boolean
   /**
    * Has the legs tried on the promised state, and the request refused with `would_revert`, at no cost, if one fails there. With
-   * `true`, a busy chain may still put a leg for another recipient in between. With `'exact'` it puts none, and refuses with
+   * `true`, a busy chain may still put another leg between the trial and the promise. With `'exact'` it puts none, and refuses with
    * `contended` instead. This is no term of the promise: no penalty covers a revert, and a bound leg does not commit to it.
    */
   mustSucceed?: boolean | 'exact'

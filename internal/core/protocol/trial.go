@@ -14,7 +14,7 @@ type Demand uint8
 const (
 	// MayRevert asks for no trial.
 	MayRevert Demand = iota
-	// MustSucceed accepts, on a busy chain, that legs for other recipients come between the trial and the promise.
+	// MustSucceed accepts, on a busy chain, that other legs come between the trial and the promise.
 	MustSucceed
 	// MustSucceedExactly accepts no leg in between.
 	MustSucceedExactly
@@ -25,11 +25,19 @@ const (
 type Trial struct {
 	// HasFailed is also set if no trial could be made. The book then only looks for another refusal, or an earlier promise.
 	HasFailed bool
-	// WatchesAll means that any later leg on one of Chains outdates the trial. Otherwise only a leg does that has the recipient
-	// of one of the request's own.
-	WatchesAll bool
-	Chains     []TriedChain
+	Watches   Watch
+	Chains    []TriedChain
 }
+
+// A Watch says which later legs on its chains outdate a trial. Another block than the tried one always does.
+type Watch uint8
+
+// These are the watches.
+const (
+	WatchAll        Watch = iota
+	WatchRecipients       // the legs that have the recipient of one of the request's own
+	WatchNone
+)
 
 // A TriedChain says on which state a request's legs on one chain were tried.
 type TriedChain struct {
@@ -41,7 +49,7 @@ type TriedChain struct {
 }
 
 func appendTrial(b []byte, t *Trial) []byte {
-	b = wire.AppendUint(wire.AppendUint(b, flagIf(t.HasFailed, 1)), flagIf(t.WatchesAll, 1))
+	b = wire.AppendUint(wire.AppendUint(b, flagIf(t.HasFailed, 1)), uint64(t.Watches))
 	b = wire.AppendUint(b, uint64(len(t.Chains)))
 	for _, c := range t.Chains {
 		for _, n := range [...]uint64{c.ChainID, uint64(c.After.Block), uint64(c.After.Next), uint64(c.Block)} {
@@ -52,7 +60,7 @@ func appendTrial(b []byte, t *Trial) []byte {
 }
 
 func readTrial(in *wire.Reader) *Trial {
-	t := &Trial{HasFailed: readFlag(in), WatchesAll: readFlag(in)}
+	t := &Trial{HasFailed: readFlag(in), Watches: Watch(in.UpTo(uint64(WatchNone)))}
 	for range in.UpTo(promise.MaxLegs) {
 		t.Chains = append(t.Chains, TriedChain{
 			ChainID: in.Uint(),

@@ -35,6 +35,9 @@ func (c *chain) isUndisturbedAfter(cursor protocol.Cursor, r *protocol.Request) 
 	if first := c.block(cursor.Block); cursor.Block <= c.Final || cursor.Next > 0 && (first == nil || first.legs.count < cursor.Next) {
 		return false
 	}
+	if r.Trial.Watches == protocol.WatchNone {
+		return true
+	}
 	later := 0
 	for _, b := range c.blocks {
 		position := cursor.Next
@@ -44,7 +47,7 @@ func (c *chain) isUndisturbedAfter(cursor protocol.Cursor, r *protocol.Request) 
 		for ; b.Number >= cursor.Block && position < b.legs.count; position++ {
 			to := b.legs.at(position).to
 			isWatched := slices.ContainsFunc(r.Txs, func(tx ethtx.Tx) bool { return tx.ChainID == c.ChainID && tx.To == to })
-			if later++; isWatched || r.Trial.WatchesAll || later > maxLegsAfterTrial {
+			if later++; isWatched || r.Trial.Watches == protocol.WatchAll || later > maxLegsAfterTrial {
 				return false
 			}
 		}

@@ -13,20 +13,22 @@ import (
 func TestATrialHoldsOnlyWhileNoWatchedLegHasComeSince(t *testing.T) {
 	const pool, other = 7, 8
 	for name, c := range map[string]struct {
-		since      []byte // the recipients of the legs after the trial
-		watchesAll bool
-		after      protocol.Cursor
-		block      promise.BlockNumber
-		want       refusal.Reason
+		since   []byte // the recipients of the legs after the trial
+		watches protocol.Watch
+		after   protocol.Cursor
+		block   promise.BlockNumber
+		want    refusal.Reason
 	}{
-		"nothing has come":            {nil, true, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.None},
-		"a leg for another recipient": {[]byte{other}, false, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.None},
-		"any leg":                     {[]byte{other}, true, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.Contended},
-		"a leg for the same":          {[]byte{other, pool}, false, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.Contended},
-		"one in a later block":        {nil, false, protocol.Cursor{Block: 4}, 5, refusal.Contended},
-		"too many to look at":         {make([]byte, maxLegsAfterTrial+1), false, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.Contended},
-		"another block":               {nil, false, protocol.Cursor{Block: 5, Next: 1}, 6, refusal.Contended},
-		"legs that the book lacks":    {nil, false, protocol.Cursor{Block: 5, Next: 2}, 5, refusal.Contended},
+		"nothing has come":            {nil, protocol.WatchAll, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.None},
+		"a leg for another recipient": {[]byte{other}, protocol.WatchRecipients, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.None},
+		"any leg":                     {[]byte{other}, protocol.WatchAll, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.Contended},
+		"a leg for the same":          {[]byte{other, pool}, protocol.WatchRecipients, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.Contended},
+		"the same, unwatched":         {[]byte{pool}, protocol.WatchNone, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.None},
+		"another block, unwatched":    {nil, protocol.WatchNone, protocol.Cursor{Block: 5, Next: 1}, 6, refusal.Contended},
+		"one in a later block":        {nil, protocol.WatchRecipients, protocol.Cursor{Block: 4}, 5, refusal.Contended},
+		"too many to look at":         {make([]byte, maxLegsAfterTrial+1), protocol.WatchRecipients, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.Contended},
+		"another block":               {nil, protocol.WatchRecipients, protocol.Cursor{Block: 5, Next: 1}, 6, refusal.Contended},
+		"legs that the book lacks":    {nil, protocol.WatchRecipients, protocol.Cursor{Block: 5, Next: 2}, 5, refusal.Contended},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, func(g *genesis.Genesis) { g.Chains[ferrow].GasLimit = 1e8 })
@@ -36,7 +38,7 @@ func TestATrialHoldsOnlyWhileNoWatchedLegHasComeSince(t *testing.T) {
 			r.promised(spend{chain: quay, from: 1, to: pool})
 			request := r.request(spend{from: 2, to: pool}, spend{chain: quay, from: 2, to: other})
 			tried := protocol.TriedChain{ChainID: r.genesis.Chains[ferrow].ChainID, After: c.after, Block: c.block}
-			request.Trial = &protocol.Trial{WatchesAll: c.watchesAll, Chains: []protocol.TriedChain{tried}}
+			request.Trial = &protocol.Trial{Watches: c.watches, Chains: []protocol.TriedChain{tried}}
 			if c.want == refusal.None {
 				if d := r.ask(request); d.Batch == nil {
 					t.Fatalf("refused: %v", d.Refusal)
