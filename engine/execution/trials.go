@@ -167,6 +167,21 @@ func (t *trial) paidSince(balance, tips *big.Int, gas uint64) (_ api.CoinbasePay
 	return paid, gain.Div(gain, new(big.Int).SetUint64(max(gas, 1))).String()
 }
 
+// HaveCode implements engineapi.MethodHaveCode.
+func (r *Reads) HaveCode(addresses []common.Address) (bool, error) {
+	pending, err := r.engine.pendingState()
+	for i := 0; i < len(addresses) && err == nil; i++ {
+		var a account
+		if a, err = pending.account(addresses[i]); a.codeHash != (common.Hash{}) && a.codeHash != types.EmptyCodeHash {
+			return true, nil
+		}
+	}
+	if err != nil {
+		return false, notReadyError{err}
+	}
+	return false, nil
+}
+
 // EstimateCalls implements engineapi.MethodEstimateCalls. Each call runs after those before it.
 func (r *Reads) EstimateCalls(ctx context.Context, from common.Address, calls []api.PlannedCall) ([]api.Estimate, error) {
 	pending, err := r.engine.pendingState()

@@ -33,6 +33,8 @@ type gethReads struct {
 	client geth.Client // is the engine's
 	// costly limits the reads that run the EVM or search logs, so that they leave geth the cores to execute blocks.
 	costly *fairqueue.Queue
+	// brief does the same for trials with little gas, so that no stranger's long calls keep a request with mustSucceed from its promise.
+	brief *fairqueue.Queue
 	// receipts and logCounts are by a block's hash, for the blocks whose receipts a search of logs has read.
 	receipts  *lru.Cache[common.Hash, []encodedReceipt]
 	logCounts *lru.Cache[common.Hash, uint64]
@@ -42,7 +44,7 @@ type gethReads struct {
 func (a *api) methodsWithGeth(engine *geth.Engine) jsonrpc.Methods {
 	r := &gethReads{api: a, engine: engine, client: engine.Client, costly: fairqueue.NewQueue(max(1, runtime.NumCPU()/4))}
 	r.receipts, r.logCounts = lru.NewCache[common.Hash, []encodedReceipt](keptReceipts), lru.NewCache[common.Hash, uint64](maxLogBlocks)
-	a.geth = r
+	r.brief, a.geth = fairqueue.NewQueue(max(1, runtime.NumCPU()/4)), r
 	methods := a.methods()
 	maps.Copy(methods, jsonrpc.Methods{
 		"eth_getBlockReceipts":        r.ofBlock("eth_getBlockReceipts"),
@@ -332,8 +334,14 @@ func (r *gethReads) inTurn(read gethRead) gethRead {
 
 // execute makes a read once it has its turn among the costly ones. The turn ends after engineapi.ReadTimeout, which the engine
 // itself applies only to eth_call.
-func (r *gethReads) execute(ctx context.Context, read func(context.Context) (jsonrpc.Encoded, error)) (result jsonrpc.Encoded, err error) {
-	err = r.costly.Do(ctx, func() error {
+func (r *gethReads) execute(ctx context.Context, read func(context.Context) (jsonrpc.Encoded, error)) (jsonrpc.Encoded, error) {
+	return r.executeIn(ctx, r.costly, read)
+}
+
+func (r *gethReads) executeIn(
+	ctx context.Context, turns *fairqueue.Queue, read func(context.Context) (jsonrpc.Encoded, error),
+) (result jsonrpc.Encoded, err error) {
+	err = turns.Do(ctx, func() error {
 		limited, cancel := context.WithTimeout(ctx, engineapi.ReadTimeout)
 		defer cancel()
 		// The call is to blame for a timeout only if geth has answered something else meanwhile.

@@ -8,37 +8,44 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 // This file has the methods that trace, simulate or try transactions. Each takes a turn among the costly reads, as eth_call does.
 
-// maxTriedTxs is how many transactions eth_callBundle takes.
-const maxTriedTxs = 100
+const (
+	// maxTriedTxs is how many transactions eth_callBundle takes.
+	maxTriedTxs = 100
+	// briefGas is the most gas of a brief trial, which the slowest contracts use up in about 100 ms.
+	briefGas = 2_000_000
+)
 
 // callEngine calls one of the engine's own methods.
-func (r *gethReads) callEngine(ctx context.Context, method string, params ...any) (jsonrpc.Encoded, error) {
+func (r *gethReads) callEngine(ctx context.Context, method string, args ...any) (jsonrpc.Encoded, error) {
 	return r.pass(ctx, func() (result json.RawMessage, err error) {
-		err = r.client.Call(ctx, &result, method, params...)
+		err = r.client.Call(ctx, &result, method, args...)
 		return result, err
 	})
 }
 
 // onState makes a call of the engine in its turn, on the state that a tag selects. call gets that state's shown block,
 // or nil for "pending", and returns the method and its parameters.
-func (r *gethReads) onState(ctx context.Context, which *blockTag, call func(shown *geth.BlockID) (string, []any)) (any, error) {
+func (r *gethReads) onState(ctx context.Context, turns *fairqueue.Queue, which *blockTag, call func(shown *geth.BlockID) (string, []any)) (any, error) {
 	if which.isPending() {
 		if err := r.awaitPending(ctx); err != nil {
 			return nil, err
 		}
-		method, params := call(nil)
-		return r.execute(ctx, func(ctx context.Context) (jsonrpc.Encoded, error) { return r.callEngine(ctx, method, params...) })
+		method, args := call(nil)
+		return r.executeIn(ctx, turns, func(ctx context.Context) (jsonrpc.Encoded, error) { return r.callEngine(ctx, method, args...) })
 	}
 	number, err := r.resolveShown(ctx, which)
 	if err != nil {
@@ -48,8 +55,8 @@ func (r *gethReads) onState(ctx context.Context, which *blockTag, call func(show
 	if err != nil {
 		return nil, err
 	}
-	method, params := call(&geth.BlockID{Number: hexutil.Uint64(number), Hash: b.Hash})
-	return r.inTurn(r.read)(ctx, number, method, params...)
+	method, args := call(&geth.BlockID{Number: hexutil.Uint64(number), Hash: b.Hash})
+	return r.executeIn(ctx, turns, func(ctx context.Context) (jsonrpc.Encoded, error) { return r.read(ctx, number, method, args...) })
 }
 
 // tool returns eth_simulateV1 or debug_traceCall, whose second parameter selects the state.
@@ -59,7 +66,7 @@ func (r *gethReads) tool(name string) jsonrpc.Method {
 		if err := p.Bind(new(json.RawMessage), &which, new(*json.RawMessage)); err != nil {
 			return nil, err
 		}
-		return r.onState(ctx, which, func(shown *geth.BlockID) (string, []any) {
+		return r.onState(ctx, r.costly, which, func(shown *geth.BlockID) (string, []any) {
 			number := promise.BlockNumber(cmp.Or(shown, new(geth.BlockID)).Number)
 			return engineapi.MethodUseTool, []any{name, withBlock(p, 1, number), shown == nil}
 		})
@@ -102,7 +109,14 @@ func (r *gethReads) callBundle(ctx context.Context, p jsonrpc.Params) (any, erro
 	if len(bundle.Txs) == 0 || len(bundle.Txs) > maxTriedTxs || bundle.BlockNumber >= 1<<40 {
 		return nil, refusal.Malformed.Because("the method takes {txs, blockNumber?, stateBlockNumber?, timestamp?}, with 1 to %d txs", maxTriedTxs)
 	}
-	return r.onState(ctx, bundle.StateBlockNumber, func(shown *geth.BlockID) (string, []any) {
+	turns, gas := r.brief, uint64(0)
+	for _, raw := range bundle.Txs {
+		tx, err := ethtx.Decode(raw)
+		if gas += min(tx.Gas, briefGas+1); err != nil || gas > briefGas {
+			turns = r.costly
+		}
+	}
+	return r.onState(ctx, turns, bundle.StateBlockNumber, func(shown *geth.BlockID) (string, []any) {
 		trial := engineapi.BundleTrial{Txs: bundle.Txs, Number: uint64(bundle.BlockNumber), SeenTime: bundle.Timestamp}
 		if shown != nil {
 			trial.Parent, trial.Number = &shown.Hash, max(trial.Number, uint64(shown.Number)+1)
@@ -113,7 +127,8 @@ func (r *gethReads) callBundle(ctx context.Context, p jsonrpc.Params) (any, erro
 	})
 }
 
-// estimateCalls answers keelhaul_estimateCalls(from, calls). Calls without data wait for nobody's legs.
+// estimateCalls answers keelhaul_estimateCalls(from, calls). Calls without data wait for nobody's legs, and take a turn only if
+// a recipient has code.
 func (r *gethReads) estimateCalls(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var from common.Address
 	var calls []apitypes.PlannedCall
@@ -127,8 +142,25 @@ func (r *gethReads) estimateCalls(ctx context.Context, p jsonrpc.Params) (any, e
 		if err := r.awaitPending(ctx); err != nil {
 			return nil, err
 		}
+	} else if estimates, err := r.estimatePayments(ctx, calls); estimates != nil || err != nil {
+		return estimates, err
 	}
 	return r.execute(ctx, func(ctx context.Context) (jsonrpc.Encoded, error) {
 		return r.callEngine(ctx, engineapi.MethodEstimateCalls, from, calls)
 	})
+}
+
+// estimatePayments returns the estimates of calls without data, or nil if any of them runs code.
+func (r *gethReads) estimatePayments(ctx context.Context, calls []apitypes.PlannedCall) ([]apitypes.Estimate, error) {
+	recipients, estimates := make([]common.Address, len(calls)), make([]apitypes.Estimate, len(calls))
+	for i, call := range calls {
+		if call.To == nil {
+			return nil, nil
+		}
+		recipients[i], estimates[i].Gas = *call.To, cmp.Or(call.Gas, hexutil.Uint64(params.TxGas))
+	}
+	if haveCode, err := r.callEngine(ctx, engineapi.MethodHaveCode, recipients); err != nil || string(haveCode) != "false" {
+		return nil, err
+	}
+	return estimates, nil
 }

@@ -143,7 +143,7 @@ func (all *Endpoints) newEndpoint(chain int) *endpoint {
 		wholeBlockReads: fairqueue.NewQueue(maxWholeBlockReads),
 	}
 	e.results.ask = e.askForResults
-	e.head.kept = lru.NewCache[string, *api.ResultsPage](sharedPages)
+	e.head.read, e.head.kept = e.readPage, lru.NewCache[string, *api.ResultsPage](sharedPages)
 	e.startRestoring = sync.OnceFunc(func() { go e.restoreFilters(all.running) })
 	return e
 }

@@ -54,6 +54,8 @@ func (o *ResultsOptions) UnmarshalJSON(text []byte) error {
 
 // headPages shares the pages at the head of a chain's results, by their cursors.
 type headPages struct {
+	// read calls keelhaul_readResults.
+	read  func(context.Context, *api.ResultCursor) (*api.ResultsPage, error)
 	reads singleflight.Group
 	kept  *lru.Cache[string, *api.ResultsPage]
 }
@@ -85,7 +87,7 @@ func (all *Endpoints) SubscribeToResults(ctx context.Context, chain int, o *Resu
 	for _, address := range o.Addresses {
 		s.addresses[address] = true
 	}
-	page, err := s.readPage(ctx, s.cursor)
+	page, err := s.head.read(ctx, s.cursor)
 	if answer, isAnswer := errors.AsType[*jsonrpc.Error](err); isAnswer && answer.Code == jsonrpc.CodeNoMethod {
 		err = refusal.Unavailable.Because("the node of %s has yet to be upgraded", s.name)
 	}
@@ -118,7 +120,7 @@ func (s *resultsSubscription) next(ctx context.Context) ([]json.RawMessage, erro
 		if s.isAtHead {
 			page, err = s.sharedPage(ctx, s.cursor)
 		} else if ratelimit.Of(ctx).Spend(ratelimit.ForReceipts) {
-			page, err = s.readPage(ctx, s.cursor)
+			page, err = s.head.read(ctx, s.cursor)
 		}
 		if refusal.IsForgotten(err) {
 			return nil, err
@@ -146,7 +148,7 @@ func (e *endpoint) sharedPage(ctx context.Context, cursor *api.ResultCursor) (pa
 		return page, nil
 	}
 	read := e.head.reads.DoChan(key, func() (any, error) {
-		page, err := e.readPage(context.Background(), cursor)
+		page, err := e.head.read(context.Background(), cursor)
 		if err == nil && page.RemovedFrom != 0 {
 			e.head.kept.Purge() // They could lead back to the results that are gone.
 		} else if err == nil && !page.Next.Equal(cursor) {

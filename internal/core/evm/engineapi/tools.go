@@ -14,6 +14,8 @@ const (
 	MethodTryBundle = "eth_tryBundle"
 	// MethodEstimateCalls takes a sender and some api.PlannedCall, and returns an api.Estimate for each. It runs them at "pending".
 	MethodEstimateCalls = "eth_estimateCalls"
+	// MethodHaveCode takes some addresses, and reports whether any has code after the legs that have run. It runs no EVM.
+	MethodHaveCode = "eth_haveCode"
 	// MethodUseTool takes the name of eth_simulateV1, debug_traceCall or debug_traceTransaction, its parameters, and whether it is
 	// to run at "pending", whichever block those name.
 	MethodUseTool = "eth_useTool"
