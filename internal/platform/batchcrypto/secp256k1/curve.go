@@ -98,15 +98,15 @@ func (s *scale) apply(p *affine) {
 	mul(&p.y, &p.y, &s.cubed)
 }
 
-// A multiple is an entry in a table of a point's multiples. x[0] and y[0] are the point, x[1] is the x of λ times the
+// A multiple is an entry in a table of a point's multiples. x[0] and y[0] are the point, x[i] is the x of λ^i times the
 // point, and y[1] is the y of the point's negation.
 type multiple struct {
-	x [2]element
+	x [3]element
 	y [2]element
 }
 
-// rescale multiplies the z of the point (x[0], y[0]) by f, and derives x[1] and y[1]. It also multiplies f by the value
-// that y[1] held before. oddMultiples keeps an addition's ratio there, and so gets the next entry's factor from the
+// rescale multiplies the z of the point (x[0], y[0]) by f, and derives the other coordinates. It also multiplies f by the
+// value that y[1] held before. fillTable keeps an addition's ratio there, and so gets the next entry's factor from the
 // same call.
 func (m *multiple) rescale(f *element) {
 	if activeBackend == backendIFMA {
@@ -116,28 +116,29 @@ func (m *multiple) rescale(f *element) {
 	}
 }
 
-// oddMultiples fills table with q, 3q, 5q and so on. All entries share one z, which is left in w.z. It overwrites q. No
-// addition fails for a point on the curve, because the point's order is a large prime.
-func (w *workspace) oddMultiples(table []multiple, q *affine) {
-	p, twice := &w.sum, &w.term
-	p.set(q)
-	p.double()
-	*twice = p.affine
-	w.z = p.z
-	w.scale.set(&w.z)
-	w.scale.apply(q)
-	p.set(q)
+// fillTable puts first into the table, and makes each further entry i by adding term(i) to the one before. All entries
+// share one z, which is left in w.z.
+func (w *workspace) fillTable(table []multiple, first *affine, term func(i int) *affine) {
+	p := &w.sum
+	p.set(first)
 	table[0].x[0], table[0].y[0] = p.x, p.y
 	for i := 1; i < len(table); i++ {
-		p.add(twice)
+		p.add(term(i))
 		table[i].x[0], table[i].y[0] = p.x, p.y
 		table[i].y[1] = p.ratio // y[1] holds the ratio until rescale.
 	}
-	mul(&w.z, &w.z, &p.z)
+	w.z = p.z
 
 	// To reach the last entry's z, each entry must be scaled by the ratios of all the additions after it.
 	w.t = one
 	for i := len(table) - 1; i >= 0; i-- {
 		table[i].rescale(&w.t)
 	}
+}
+
+// copyLane sets one lane of p to that of q.
+func (p *jacobian) copyLane(lane int, q *affine, z *element) {
+	p.x.setLimbs(lane, new(q.x.limbs(lane)))
+	p.y.setLimbs(lane, new(q.y.limbs(lane)))
+	p.z.setLimbs(lane, new(z.limbs(lane)))
 }

@@ -94,7 +94,7 @@ func formulasAtTheirBounds(t *testing.T) {
 		want.addInSteps(&q)
 		same("add", []element{got.x, got.y, got.z, got.ratio}, []element{want.x, want.y, want.z, want.ratio})
 
-		m := multiple{x: [2]element{start.x}, y: [2]element{start.y, start.z}}
+		m := multiple{x: [3]element{start.x}, y: [2]element{start.y, start.z}}
 		f, wantM, wantF := q.x, m, q.x
 		m.rescale(&f)
 		wantM.rescaleInSteps(&wantF)

@@ -1,6 +1,7 @@
 package secp256k1
 
 import (
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -10,12 +11,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
 )
 
-// widthR and widthG are the bits in one digit of the scalars that multiply R and G. The table of R is built for each
-// signature, while the tables of G are built once, and so can be larger. Both widths must divide halfBits.
-const (
-	widthR = 5
-	widthG = 10
-)
+// widthG is the bits in one digit of the scalar that multiplies G. It must divide halfBits. The tables of G are built once,
+// and so can be larger than that of R, which is built for each signature.
+const widthG = 10
 
 // A workspace is the memory of one pass, which recovers one key in each SIMD lane. Workspaces are reused through a
 // pool. Every field consists of values of type element, whose size is a multiple of a cache line, and none is a
@@ -26,8 +24,9 @@ type workspace struct {
 	point affine
 	// yy is the square of R's y, which is x³ + 7.
 	yy element
-	// table holds the odd multiples of R.
-	table [1 << (widthR - 1)]multiple
+	// table holds multiplesOfR, and units the multiples of R from which it is built.
+	table [len(multiplesOfR)]multiple
+	units multiple
 	// z is the z that all entries of table share.
 	z element
 	// sum accumulates v·R, and finally holds the key.
@@ -88,7 +87,7 @@ func (s *scalars) parts() int {
 //     adding u·G with that factor left out gives wrong X and Y, but the right z.
 //   - Step 5. One exponentiation of y²·z⁴ gives 1/(y·z²), from which multiplications give y, 1/z² and 1/z³.
 //   - Step 6. With y known, u·G is added again, and the sum is scaled by 1/z, which makes it affine.
-func (w *workspace) combine(u, v *scalars, oddY *[Lanes]bool) (finished [Lanes]bool) {
+func (w *workspace) combine(u *scalars, v *digits, oddY *[Lanes]bool) (finished [Lanes]bool) {
 	prefetchMultiplesOfG(u)
 	x, y, yy := &w.point.x, &w.point.y, &w.yy
 	// Step 1.
@@ -139,37 +138,59 @@ func (w *workspace) combine(u, v *scalars, oddY *[Lanes]bool) (finished [Lanes]b
 	return finished
 }
 
-// multiplyR sets w.sum to v times w.point. The two halves of v share one chain of doublings, from the top digit down.
-func (w *workspace) multiplyR(v *scalars) {
-	w.oddMultiples(w.table[:], &w.point)
-	const top = halfBits - widthR
-	w.sum.set(w.multipleOfR(v, 0, top))
-	if !v.isSpread {
-		w.sum.add(w.multipleOfR(v, 1, top))
+// multiplyR sets w.sum to v times w.point, from the top digit down. No addition meets an equal or opposite point, because no
+// part of v is large enough to wrap around modulo n.
+func (w *workspace) multiplyR(v *digits) {
+	w.fillTableOfR()
+	// The formulas know no point at infinity. So a lane gets its sum back after a digit of zero, and isEmpty until its first
+	// other digit.
+	var isEmpty [Lanes]bool
+	top := &v[digitsR-1]
+	w.sum.set(w.multipleOfR(top))
+	for lane := range lanesInUse() {
+		isEmpty[lane] = top[lane].isZero
 	}
-	for at := uint(top); at > 0; {
-		at -= widthR
-		for range widthR {
-			w.sum.double()
+	for i := digitsR - 2; i >= 0; i-- {
+		w.sum.doubleTimes(widthR)
+		lanes := v[i][:lanesInUse()]
+		if slices.ContainsFunc(lanes, func(d digit) bool { return d.isZero }) {
+			w.copy = w.sum
 		}
-		for part := range v.parts() {
-			w.sum.add(w.multipleOfR(v, part, at))
+		term := w.multipleOfR(&v[i])
+		w.sum.add(term)
+		for lane := range lanes {
+			if lanes[lane].isZero {
+				w.sum.copyLane(lane, &w.copy.affine, &w.copy.z)
+			} else if isEmpty[lane] {
+				w.sum.copyLane(lane, term, &one)
+				isEmpty[lane] = false
+			}
 		}
-	}
-	if v.isSpread {
-		w.join(&w.sum)
 	}
 	mul(&w.sum.z, &w.sum.z, &w.z) // The table's entries were added as if affine, so their shared z is put back.
 }
 
-// multipleOfR returns, in each lane, one digit of v times R if part is 0, or times λR if part is 1. The digit starts at
-// bit at of that half of v.
-func (w *workspace) multipleOfR(v *scalars, part int, at uint) *affine {
+func (w *workspace) fillTableOfR() {
+	units := &w.units
+	units.x[0], units.y[0] = w.point.x, w.point.y
+	mul(&units.x[1], &units.x[0], &beta)
+	mul(&units.x[2], &units.x[1], &beta)
+	subtract(&units.y[1], 0, &units.y[0], 1, &units.y[0])
+	w.fillTable(w.table[:], &w.point, func(i int) *affine {
+		from, to := multiplesOfR[i-1], multiplesOfR[i]
+		unit := digitsByRemainder[(to.a-from.a)&7][(to.b-from.b)&7]
+		w.term.x, w.term.y = units.x[unit.turns], units.y[unit.sign]
+		return &w.term
+	})
+}
+
+// multipleOfR returns R times each lane's digit. For a digit of zero, it returns R.
+func (w *workspace) multipleOfR(lanes *[Lanes]digit) *affine {
 	var xs, ys [Lanes]*uint64
 	for lane := range lanesInUse() {
-		index, sign := v.halves[part][lane].digit(at, widthR)
-		m := &w.table[index]
-		xs[lane], ys[lane] = &m.x[part][0][lane], &m.y[sign][0][lane]
+		d := &lanes[lane]
+		m := &w.table[d.entry]
+		xs[lane], ys[lane] = &m.x[d.turns][0][lane], &m.y[d.sign][0][lane]
 	}
 	w.term.x.gather(&xs, elementStride)
 	w.term.y.gather(&ys, elementStride)
@@ -249,14 +270,20 @@ var tablesOfG = sync.OnceValue(func() *multiplesOfG {
 	unit := &w.ofG
 	unit.set(&generator)
 	for digit := range tables {
+		twice := &w.copy
+		twice.set(&unit.affine)
+		twice.double()
 		w.point = unit.affine
-		w.oddMultiples(multiples, &w.point)
+		w.scale.set(&twice.z)
+		w.scale.apply(&w.point) // The two now share a z, and can be added as if they were affine.
+		w.fillTable(multiples, &w.point, func(int) *affine { return &twice.affine })
+		mul(&w.z, &w.z, &twice.z)
 		mul(&w.z, &w.z, &unit.z)
 		w.powers.invert(&w.t, &w.z)
 		for i := range multiples {
 			m, entry := &multiples[i], &tables[digit][i]
 			// All the multiples share the z in w.z, and w.t is its inverse, so scaling by w.t makes each of them
-			// affine. rescale also multiplies w.t by m.y[1], which only oddMultiples needs. A one there keeps w.t as it
+			// affine. rescale also multiplies w.t by m.y[1], which only fillTable needs. A one there keeps w.t as it
 			// is for the next multiple.
 			m.y[1] = one
 			m.rescale(&w.t)

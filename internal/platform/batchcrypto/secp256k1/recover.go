@@ -13,7 +13,7 @@
 // is a signature's r.
 //
 // Read the files from the top down. recover.go has RecoverAll and one pass, and backend.go chooses the instruction set.
-// inverse.go and scalar.go prepare the scalars u and v, and ladder.go computes u·G + v·R. curve.go has the operations
+// inverse.go, scalar.go and digits.go prepare the scalars u and v, and ladder.go computes u·G + v·R. curve.go has the operations
 // on points, and field.go the arithmetic modulo p. The field assembly files are written by hand, and the formulas
 // assembly files by the program in generate. confirm.go checks keys that another node has recovered, with one sum for
 // many signatures, which buckets.go computes.
@@ -31,6 +31,9 @@ import (
 // Lanes is the most signatures that one pass recovers on any processor.
 const Lanes = 8
 
+// maxGroup is the most signatures that share one inversion of their r.
+const maxGroup = 4 * Lanes
+
 // A Recovery is a signed digest, together with the result that RecoverAll fills in.
 type Recovery struct {
 	Digest    [32]byte
@@ -45,10 +48,10 @@ type Recovery struct {
 // RecoverAll sets each Key and Valid as crypto.Ecrecover would.
 func RecoverAll(all []Recovery) {
 	var leftToLibrary uint64
-	for group := range slices.Chunk(all, lanesInUse()) {
-		var done [Lanes]bool
+	for group := range slices.Chunk(all, maxGroup) {
+		var done [maxGroup]bool
 		if activeBackend != backendLibrary {
-			done = recoverPass(group)
+			done = recoverInLanes(group)
 		}
 		for i := range group {
 			if !done[i] {
@@ -80,42 +83,46 @@ func (r *Recovery) recoverWithLibrary() {
 	}
 }
 
-// recoverPass computes the key (s·R − digest·G) / r for each signature of a group, where R has r as its x, and the
-// recovery id as the parity of its y. It reports which signatures it finished. Idle and failed lanes go through the
-// same steps, on meaningless numbers.
-func recoverPass(group []Recovery) (done [Lanes]bool) {
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
-
-	var r, s, scratch [Lanes]fr.Element
-	var oddY [Lanes]bool
+// recoverInLanes reports which signatures of a group it has finished.
+func recoverInLanes(group []Recovery) (done [maxGroup]bool) {
+	var r, s, scratch [maxGroup]fr.Element
 	for i := range group {
 		sig := &group[i].Signature
 		done[i] = readScalar(&r[i], sig[:32]) && readScalar(&s[i], sig[32:64]) && sig[64] <= 1
 		if !done[i] {
 			r[i].SetOne() // A zero would spoil the inverses of the others.
 		}
-		oddY[i] = sig[64] == 1
-		w.point.x.set(i, new(uint256.Int).SetBytes32(sig[:32]))
 	}
 	if !invertAll(r[:len(group)], scratch[:]) {
-		return [Lanes]bool{}
+		return [maxGroup]bool{}
 	}
-	// The key is u·G + v·R, where u = −digest/r and v = s/r. The array r now holds the inverses.
-	var u, v scalars
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	for first := 0; first < len(group); first += lanesInUse() {
+		w.recoverPass(group[first:min(first+lanesInUse(), len(group))], r[first:], s[first:], done[first:])
+	}
+	return done
+}
+
+// recoverPass computes the key (s·R − digest·G) / r for each signature, where R has r as its x, and the recovery id as the
+// parity of its y. It clears done for the signatures that it does not finish. Idle and failed lanes go through the same
+// steps, on meaningless numbers.
+func (w *workspace) recoverPass(group []Recovery, inversesOfR, s []fr.Element, done []bool) {
+	// The key is u·G + v·R, where u = −digest/r and v = s/r.
+	var u scalars
+	var v digits
+	var oddY [Lanes]bool
 	for i := range group {
+		sig := &group[i].Signature
+		oddY[i] = sig[64] == 1
+		w.point.x.set(i, new(uint256.Int).SetBytes32(sig[:32]))
 		var digest fr.Element
 		readScalar(&digest, group[i].Digest[:])
-		u.set(i, digest.Neg(&digest).Mul(&digest, &r[i]))
-		v.set(i, s[i].Mul(&s[i], &r[i]))
+		u.set(i, digest.Neg(&digest).Mul(&digest, &inversesOfR[i]))
+		done[i] = done[i] && v.set(i, uint256.Int(*s[i].Mul(&s[i], &inversesOfR[i])))
 	}
 	if len(group) <= lanesInUse()/2 {
-		// The idle upper lanes take the second half of each scalar, and so need copies of R's x.
 		u.spread()
-		v.spread()
-		for i := range lanesInUse() / 2 {
-			w.point.x.setLimbs(i+lanesInUse()/2, new(w.point.x.limbs(i)))
-		}
 	}
 
 	finished := w.combine(&u, &v, &oddY)
@@ -130,7 +137,6 @@ func recoverPass(group []Recovery) (done [Lanes]bool) {
 			group[i].Valid = true
 		}
 	}
-	return done
 }
 
 // readScalar sets z to the 32 bytes b modulo n, and reports whether b is from 1 to n − 1.

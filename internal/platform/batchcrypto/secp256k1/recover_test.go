@@ -97,11 +97,11 @@ func (t *pointSum) join(other pointSum) {
 }
 
 // collisions follows the additions of a pass for u·G + v·k·G. It reports whether an addition meets an equal or opposite
-// point in each of three places: among the multiples of G, among the multiples of R, and in the final sum.
-func collisions(u, v, k *big.Int, isSpread bool) [3]bool {
-	us, vs := split(*uint256.MustFromBig(u)), split(*uint256.MustFromBig(v))
+// point in each of two places: among the multiples of G, and in the final sum. Among the multiples of R, none may.
+func collisions(u, v, k *big.Int, isSpread bool) [2]bool {
+	us := split(*uint256.MustFromBig(u))
 	factors := []*big.Int{big.NewInt(1), lambda}
-	var ofG, ofR [2]pointSum
+	var ofG [2]pointSum
 	sumIndex := func(part int) int {
 		if isSpread {
 			return part
@@ -113,18 +113,12 @@ func collisions(u, v, k *big.Int, isSpread bool) [3]bool {
 			ofG[sumIndex(part)].add(times(factors[part], us[part].value(at, widthG)))
 		}
 	}
-	for at := halfBits - widthR; at >= 0; at -= widthR {
-		for part := range 2 {
-			ofR[sumIndex(part)].add(times(factors[part], vs[part].value(uint(at), widthR)))
-		}
-	}
 	if isSpread {
 		ofG[0].join(ofG[1])
-		ofR[0].join(ofR[1])
 	}
 	last := pointSum{sum: modN(u)}
 	last.add(times(v, k))
-	return [3]bool{ofG[0].collided, ofR[0].collided, last.collided}
+	return [2]bool{ofG[0].collided, last.collided}
 }
 
 // nearCollision draws u, v and k so that an addition often meets an equal or opposite point. Within one multiplication
@@ -138,8 +132,8 @@ func nearCollision(random *rand.Rand) (u, v, k *big.Int) {
 		u = modN(new(big.Int).Lsh(small(1<<widthG), halfBits-widthG))
 	case 1:
 		u = twiceAHalf
-	case 2:
-		v = times(small(1<<widthR), lambda)
+	case 2: // Most of its digits are zero.
+		v = times(new(big.Int).Lsh(small(32), random.UintN(2)*random.UintN(120)), lambda)
 	case 3:
 		v = twiceAHalf
 	case 4:
@@ -232,9 +226,9 @@ func TestLanesFinishOrdinaryCasesAndGiveUpCollisions(t *testing.T) {
 
 func finishesOrGivesUp(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 3))
-	seen := map[bool]*[3]int{false: {}, true: {}}
+	seen := map[bool]*[2]int{false: {}, true: {}}
 	for range 1500 {
-		group, want := make([]Recovery, 1+random.IntN(lanesInUse())), [Lanes]bool{}
+		group, want := make([]Recovery, 1+random.IntN(lanesInUse())), [maxGroup]bool{}
 		isSpread := len(group) <= lanesInUse()/2
 		for i := range group {
 			if random.IntN(3) == 0 {
@@ -250,12 +244,12 @@ func finishesOrGivesUp(t *testing.T) {
 			}
 			u, v, k := nearCollision(random)
 			collided := collisions(u, v, k, isSpread)
-			group[i], want[i] = crafted(u, v, k), collided == [3]bool{}
+			group[i], want[i] = crafted(u, v, k), collided == [2]bool{}
 			if place := slices.Index(collided[:], true); place >= 0 {
 				seen[isSpread][place]++
 			}
 		}
-		if done := recoverPass(group); done != want {
+		if done := recoverInLanes(group); done != want {
 			t.Fatalf("finished %v, want %v, of %v", done, want, group)
 		}
 		compare(t, group)
@@ -296,7 +290,7 @@ func TestDigitsAddUpToTheScalar(t *testing.T) {
 	for range 10_000 * *effort {
 		k := modN(special(random))
 		halves := split(*uint256.MustFromBig(k))
-		for _, width := range []uint{widthR, widthG} {
+		for _, width := range []uint{5, widthG} {
 			sum := new(big.Int)
 			for at := uint(0); at < halfBits; at += width {
 				sum.Add(sum, halves[0].value(at, width)).Add(sum, times(lambda, halves[1].value(at, width)))
@@ -304,6 +298,38 @@ func TestDigitsAddUpToTheScalar(t *testing.T) {
 			if modN(sum).Cmp(k) != 0 {
 				t.Fatalf("the %d-bit digits of %x add up to %x", width, k, modN(sum))
 			}
+		}
+	}
+}
+
+// The numbers that lie farthest from zero after reduce are those whose quotients are both about to be rounded the other way.
+func TestDigitsOnTheGridAddUpToTheScalar(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	var all digits
+	for round := range 10_000 * *effort {
+		k := modN(special(random))
+		if round%2 == 0 {
+			nearlyHalf := func() *big.Int {
+				return big.NewInt((1<<20 - 1 - random.Int64N(1<<random.IntN(20))) * (1 - 2*random.Int64N(2)))
+			}
+			part := func(e, of *big.Int) *big.Int { return new(big.Int).Rsh(new(big.Int).Mul(e, of), 21) }
+			e1, e2 := nearlyHalf(), nearlyHalf()
+			a := new(big.Int).Add(part(e1, a1.ToBig()), part(e2, a2.ToBig()))
+			b := new(big.Int).Sub(part(e2, a1.ToBig()), part(e1, b1.ToBig()))
+			k = modN(a.Add(a, times(b, lambda)))
+		}
+		isExact, sum := all.set(0, *uint256.MustFromBig(k)), new(big.Int)
+		for _, lanes := range slices.Backward(all[:]) {
+			if sum.Lsh(sum, widthR); lanes[0].isZero {
+				continue
+			}
+			d, entry := lanes[0], multiplesOfR[lanes[0].entry]
+			value := new(big.Int).Add(big.NewInt(int64(entry.a)), times(big.NewInt(int64(entry.b)), lambda))
+			value = times(value, new(big.Int).Exp(lambda, big.NewInt(int64(d.turns)), n))
+			sum.Add(sum, times(value, big.NewInt(1-2*int64(d.sign))))
+		}
+		if !isExact || modN(sum).Cmp(k) != 0 {
+			t.Fatalf("the digits of %x add up to %x, and are called exact: %t", k, modN(sum), isExact)
 		}
 	}
 }

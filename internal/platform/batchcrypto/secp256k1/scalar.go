@@ -16,6 +16,10 @@ var (
 	a1    = uint256.MustFromHex("0x3086d221a7d46bcde86c90e49284eb15")
 	b1    = uint256.MustFromHex("0xe4437ed6010e88286f547fa90abfe4c3")
 	a2    = uint256.MustFromHex("0x114ca50f7a8e2f3f657c1108d9d44cfd8")
+
+	// These are a1/n and b1/n, times 2^384.
+	a1OverOrder = uint256.MustFromHex("0x3086d221a7d46bcde86c90e49284eb153daa8a1471e8ca7fe893209a45dbb031")
+	b1OverOrder = uint256.MustFromHex("0xe4437ed6010e88286f547fa90abfe4c4221208ac9df506c61571b4ae8ac47f71")
 )
 
 // halfBits is the number of bits in each half of a split scalar.
@@ -26,27 +30,38 @@ const halfBits = 130
 // even numbers. No digit is zero, so every lane adds a point at every step.
 type half uint256.Int
 
-// split returns odd k1 and k2 for which k1 + k2·λ is k modulo n.
+// reduce returns k1 and k2, in two's complement, for which k1 + k2·λ is k modulo n.
 //
-// split computes k1 = k − c1·a1 − c2·a2 and k2 = c1·b1 − c2·a1. Then k1 + k2·λ = k − c1·(a1 − b1·λ) − c2·(a2 + a1·λ),
-// and both brackets are 0 modulo n. So the equation holds for any integers c1 and c2, which only decide how large the
-// halves are. Both halves would be zero if c1 and c2 were exactly k·a1/n and k·b1/n. Dividing by 2^256 instead of n
-// lowers each by less than 1.2, and rounding changes each by at most 1. So |k1| < 2.2·(a1 + a2) and |k2| < 2.2·(b1 +
-// a1). Both bounds are below 2^130, so it does no harm that the products wrap at 2^256.
+// They are k1 = k − c1·a1 − c2·a2 and k2 = c1·b1 − c2·a1. Then k1 + k2·λ = k − c1·(a1 − b1·λ) − c2·(a2 + a1·λ), and both
+// brackets are 0 modulo n. So the equation holds for any integers c1 and c2, which only decide how large the results
+// are. Both would be zero if c1 and c2 were exactly k·a1/n and k·b1/n. If neither is over 1.5 away from that, then
+// |k1| < 1.5·(a1 + a2) and |k2| < 1.5·(b1 + a1). Both bounds are below 2^130, so it does no harm that the products wrap at
+// 2^256.
+func reduce(k, c1, c2 *uint256.Int) (k1, k2 uint256.Int) {
+	var t uint256.Int
+	k1.Sub(k, t.Mul(c1, a1)).Sub(&k1, t.Mul(c2, a2))
+	k2.Mul(c1, b1).Sub(&k2, t.Mul(c2, a1))
+	return k1, k2
+}
+
+// quotients returns the nearest c1 and c2 for reduce.
+func quotients(k *uint256.Int) (c1, c2 uint256.Int) {
+	return highProduct(k, a1OverOrder), highProduct(k, b1OverOrder)
+}
+
+// split returns odd k1 and k2 for which k1 + k2·λ is k modulo n.
 func split(k uint256.Int) [2]half {
-	var k1, k2, t uint256.Int
-	c1, c2 := highProduct(&k, a1), highProduct(&k, b1)
-	c1.AddUint64(&c1, (k[0]^c1[0]^1)&1)                 // makes k1 odd
-	c2.AddUint64(&c2, (c1[0]^c2[0]^1)&1)                // makes k2 odd
-	k1.Sub(&k, t.Mul(&c1, a1)).Sub(&k1, t.Mul(&c2, a2)) // k1 = k − c1·a1 − c2·a2
-	k2.Mul(&c1, b1).Sub(&k2, t.Mul(&c2, a1))            // k2 = c1·b1 − c2·a1
+	c1, c2 := quotients(&k)
+	c1.AddUint64(&c1, (k[0]^c1[0]^1)&1)  // makes k1 odd
+	c2.AddUint64(&c2, (c1[0]^c2[0]^1)&1) // makes k2 odd
+	k1, k2 := reduce(&k, &c1, &c2)
 	return [2]half{toHalf(&k1), toHalf(&k2)}
 }
 
-// highProduct returns k·m / 2^256, where m is below 2^128.
-func highProduct(k, m *uint256.Int) uint256.Int {
-	var product [6]uint64
-	for i, factor := range m[:2] {
+// highProduct returns k·m / 2^384, rounded to the nearest integer.
+func highProduct(k, m *uint256.Int) (rounded uint256.Int) {
+	var product [8]uint64
+	for i, factor := range m {
 		var carried uint64
 		for j, word := range k {
 			high, low := bits.Mul64(word, factor)
@@ -57,7 +72,7 @@ func highProduct(k, m *uint256.Int) uint256.Int {
 		}
 		product[i+len(k)] = carried
 	}
-	return uint256.Int{product[4], product[5]}
+	return *rounded.AddUint64(&uint256.Int{product[6], product[7]}, product[5]>>63)
 }
 
 // toHalf converts k, an odd number in two's complement, to a half: the bits v for which 2v − (2^130 − 1) is k.

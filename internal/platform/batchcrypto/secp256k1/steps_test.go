@@ -45,5 +45,6 @@ func (m *multiple) rescaleInSteps(f *element) {
 	mul(&m.x[0], &m.x[0], &s.squared)
 	mul(&m.y[0], &m.y[0], &s.cubed)
 	mul(&m.x[1], &m.x[0], &beta)
+	mul(&m.x[2], &m.x[1], &beta)
 	subtract(&m.y[1], 0, &m.y[0], 1, &m.y[0])
 }

@@ -101,7 +101,7 @@ func add(r *routine) {
 func rescale(r *routine) {
 	r.name = "rescale"
 	r.arguments = []argument{{"m", "DI"}, {"f", "SI"}, {"beta", "DX"}}
-	const atX0, atX1, atY0, atY1 = 0, elementBytes, 2 * elementBytes, 3 * elementBytes
+	const atX0, atX1, atX2, atY0, atY1 = 0, elementBytes, 2 * elementBytes, 3 * elementBytes, 4 * elementBytes
 	mul := func(a, b number) number { return r.carry(r.reduce(r.product(a, b))) }
 	f := r.load("SI", 0)
 
@@ -114,7 +114,9 @@ func rescale(r *routine) {
 	y := r.reduce(r.product(yf, ff))
 	r.store("DI", atY0, r.carry(y))
 	r.store("DI", atY1, r.carry(r.negated(y)))
-	r.store("DI", atX1, mul(r.load("DX", 0), x))
+	turned := mul(r.load("DX", 0), x)
+	r.store("DI", atX1, turned)
+	r.store("DI", atX2, r.carry(r.negated(r.plus(x, turned)))) // beta² is −1 − beta.
 }
 
 // squareRepeatedly computes z = x^(2^n). It has nothing to interleave, so it spends extra multiplications to shorten
