@@ -27,6 +27,9 @@ var ErrBacklogFull = errors.New("the peer does not read what is written to it")
 type Conn struct {
 	*net.TCPConn
 
+	// handling is held while a thread acts on the connection's events. Nobody waits for it.
+	handling sync.Mutex
+
 	// mu guards the fields below. It is never held while waiting for the peer.
 	mu sync.Mutex
 	// poller is nil until MoveTo.
@@ -102,6 +105,10 @@ func (c *Conn) Unwatch() {
 // handle acts on the connection's epoll events of one round: it wakes Drain, calls readable, or both.
 func (c *Conn) handle(events uint32) {
 	const broken = unix.EPOLLHUP | unix.EPOLLERR
+	if !c.handling.TryLock() {
+		return // A helper of an earlier round is still at work. If it leaves anything, epoll reports that again.
+	}
+	defer c.handling.Unlock()
 	c.mu.Lock()
 	if c.interest&unix.EPOLLOUT != 0 && events&(unix.EPOLLOUT|broken) != 0 {
 		_ = c.poller.setInterest(c, c.interest&^unix.EPOLLOUT) // This fails only if the poller has stopped.

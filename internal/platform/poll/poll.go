@@ -19,21 +19,21 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"slices"
+	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/keelhaul/keelhaul/internal/platform/cores"
 	"github.com/keelhaul/keelhaul/internal/platform/process"
 )
 
 const (
-	// socketsPerThread is how many ready sockets one thread handles in a round. A longer list is divided among several
-	// goroutines.
-	socketsPerThread = 32
+	// socketsPerThread is how many ready sockets one thread is expected to handle in a round. A longer list gets helpers.
+	socketsPerThread = 12
 	// socketsPerRound is the most ready sockets that one round takes from epoll.
-	socketsPerRound = 16 * socketsPerThread
+	socketsPerRound = 512
 	// idleWaitMs is how soon an idle Poller notices that its context has ended.
 	idleWaitMs = 500
 )
@@ -53,6 +53,10 @@ type Poller struct {
 	// isRoundOwed is the last round's Sequel.WantsRound.
 	isRoundOwed bool
 
+	// untaken is the part of ready that no thread has begun to handle. It is empty between two rounds.
+	untakenMu sync.Mutex
+	untaken   []unix.EpollEvent
+
 	mu sync.RWMutex
 	// epoll is the epoll file descriptor, or -1 once the Poller has stopped.
 	epoll int
@@ -60,7 +64,8 @@ type Poller struct {
 	conns map[int32]*Conn
 }
 
-// A RoundRunner wraps each round of a Poller. It must call handleSockets once.
+// A RoundRunner wraps each round of a Poller. It must call handleSockets once. When that returns, a few sockets may still be
+// with other threads.
 type RoundRunner func(handleSockets func()) Sequel
 
 // A Sequel says what is to follow the reading of a round's sockets.
@@ -85,7 +90,7 @@ func Start(ctx context.Context, spacing time.Duration, runRound RoundRunner) (*P
 	}
 	p := &Poller{spacing: spacing, runRound: runRound, epoll: epoll, conns: map[int32]*Conn{}}
 	p.ready = make([]unix.EpollEvent, socketsPerRound)
-	p.handleReady = func() { p.handleInParallel(p.ready) }
+	p.handleReady = p.handleWithHelpers
 	go p.run(ctx)
 	return p, nil
 }
@@ -156,21 +161,23 @@ func (p *Poller) stop() {
 	p.epoll = -1
 }
 
-// handleInParallel handles one round's events, with one goroutine for each socketsPerThread of them.
-func (p *Poller) handleInParallel(events []unix.EpollEvent) {
-	if len(events) <= socketsPerThread {
-		p.handle(events)
-		return
+// handleWithHelpers handles one round's events, and starts a helper for each further socketsPerThread of them. It waits for
+// no helper. So one that the kernel is slow to run holds up at most the socket that it has taken.
+func (p *Poller) handleWithHelpers() {
+	p.untakenMu.Lock()
+	p.untaken = p.ready
+	p.untakenMu.Unlock()
+	if len(p.ready) > socketsPerThread {
+		for range min((len(p.ready)-1)/socketsPerThread, runtime.GOMAXPROCS(0)) {
+			go p.handleUntaken()
+		}
+		cores.ShareWoken()
 	}
-	var threads sync.WaitGroup
-	for share := range slices.Chunk(events, socketsPerThread) {
-		threads.Go(func() { p.handle(share) })
-	}
-	threads.Wait()
+	p.handleUntaken()
 }
 
-func (p *Poller) handle(events []unix.EpollEvent) {
-	for _, event := range events {
+func (p *Poller) handleUntaken() {
+	for event, ok := p.take(); ok; event, ok = p.take() {
 		p.mu.RLock()
 		conn := p.conns[event.Fd]
 		p.mu.RUnlock()
@@ -178,6 +185,16 @@ func (p *Poller) handle(events []unix.EpollEvent) {
 			conn.handle(event.Events)
 		}
 	}
+}
+
+func (p *Poller) take() (event unix.EpollEvent, ok bool) {
+	p.untakenMu.Lock()
+	defer p.untakenMu.Unlock()
+	if len(p.untaken) == 0 {
+		return event, false
+	}
+	event, p.untaken = p.untaken[0], p.untaken[1:]
+	return event, true
 }
 
 // setInterest changes the events for which the Poller watches a connection. The caller holds c.mu.

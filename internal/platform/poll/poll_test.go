@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -294,4 +295,59 @@ func TestRoundsGoOnDuringLongWorkAndComeWhenTheyAreWanted(t *testing.T) {
 	_, err = peer.Write([]byte("a"))
 	must(t, err)
 	await(t, "a second round", workEnded)
+}
+
+func TestAHelperThatStandsStillHoldsUpOnlyItsOwnSocket(t *testing.T) {
+	const sockets = 2 * socketsPerThread
+	isSent, helperStands := make(chan struct{}), make(chan struct{})
+	var rounds, helped atomic.Int64
+	p, err := Start(t.Context(), 100*time.Microsecond, func(handleSockets func()) Sequel {
+		if <-isSent; rounds.Add(1) > 1 { // The first round may have found only some of the sockets.
+			handleSockets()
+		}
+		return Sequel{}
+	})
+	must(t, err)
+	read := make(chan struct{}, 2*sockets)
+	var peers []net.Conn
+	var conns []*Conn
+	for range sockets {
+		c, peer := connect(t, p)
+		conns, peers = append(conns, c), append(peers, peer)
+		must(t, c.Watch(func() {
+			if isHelper := !bytes.Contains(debug.Stack(), []byte("makeRound")); !isHelper {
+				<-helperStands
+			} else if helped.Add(1) == 1 {
+				close(helperStands)
+				<-t.Context().Done()
+			}
+			if n, _ := c.Read(make([]byte, 1)); n > 0 {
+				read <- struct{}{}
+			}
+		}))
+	}
+	sendToAll := func() {
+		for _, peer := range peers {
+			_, err := peer.Write([]byte{1})
+			must(t, err)
+		}
+	}
+	sendToAll()
+	for _, c := range conns {
+		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(c.fd), Events: unix.POLLIN}}, int(testTimeout.Milliseconds()))
+	}
+	close(isSent)
+	for range sockets - 1 {
+		await(t, "the first round", read)
+	}
+	sendToAll()
+	for range sockets - 1 {
+		await(t, "a later round", read)
+	}
+	for later := rounds.Load() + 3; rounds.Load() < later; { // The helper's socket is still ready, so rounds go on.
+		time.Sleep(time.Millisecond)
+	}
+	if len(read) > 0 {
+		t.Error("another thread has read the helper's socket")
+	}
 }
