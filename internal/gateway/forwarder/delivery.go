@@ -2,6 +2,7 @@ package forwarder
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -20,6 +21,15 @@ type heldReceipt[T any] struct {
 	outcome protocol.Outcome
 	batches []protocol.SignedBatch
 	promise promise.Promise
+	// awaited is the place of a leg that its chain lacks.
+	awaited protocol.Cursor
+}
+
+// A heldQueue has the receipts that wait for one chain, in the order of their awaited legs. So a message about deliveries
+// costs only as much as the receipts that it concerns, however many wait for a chain that lags.
+type heldQueue[T any] struct {
+	chainID  uint64
+	receipts []*heldReceipt[T]
 }
 
 // deliveries is what the leader of one epoch has said in protocol.Delivered.
@@ -29,13 +39,9 @@ type deliveries struct {
 	settlementHeight uint64
 }
 
-// covers reports whether a promise's chains have its legs. After its deadline nothing can change its verdict, so it is
-// covered in any case.
-func (d *deliveries) covers(p *promise.Promise) bool {
-	isLacking := func(leg promise.Leg) bool {
-		return d.ends[leg.ChainID].Compare(protocol.Cursor{Block: leg.BlockNumber, Next: leg.Position}) <= 0
-	}
-	return d.settlementHeight > p.Deadline || !slices.ContainsFunc(p.Legs, isLacking)
+// has reports whether a chain has the leg at a place.
+func (d *deliveries) has(chainID uint64, place protocol.Cursor) bool {
+	return d.ends[chainID].Compare(place) > 0
 }
 
 // awaitedChains returns protocol.Submit.AwaitedChains.
@@ -48,13 +54,39 @@ func (f *Forwarder[T]) awaitedChains(requests []request[T]) (chains protocol.Cha
 
 // finishOnceDelivered ends a request whose client waits for the delivery, or holds its receipt.
 func (f *Forwarder[T]) finishOnceDelivered(r request[T], outcome protocol.Outcome, batches []protocol.SignedBatch) {
-	held := heldReceipt[T]{request: r, outcome: outcome, batches: batches}
+	held := &heldReceipt[T]{request: r, outcome: outcome, batches: batches}
 	(&wire.Reader{Rest: outcome.Statement}).Statement(&held.promise, outcome.Sequence())
-	if f.deliveries.epoch == f.epoch && f.deliveries.covers(&held.promise) {
-		f.finish(r, outcome, batches)
-	} else {
-		f.undelivered = append(f.undelivered, held)
+	f.finishOrHold(held)
+}
+
+// finishOrHold ends a request if the chains have its legs. After its deadline nothing can change its verdict, so it then ends
+// in any case. Otherwise it joins the queue of the first chain that lacks a leg.
+func (f *Forwarder[T]) finishOrHold(held *heldReceipt[T]) {
+	d := &f.deliveries
+	if d.epoch != f.epoch {
+		d = new(deliveries)
 	}
+	for _, leg := range held.promise.Legs {
+		held.awaited = protocol.Cursor{Block: leg.BlockNumber, Next: leg.Position}
+		if d.settlementHeight <= held.promise.Deadline && !d.has(leg.ChainID, held.awaited) {
+			f.queueOf(leg.ChainID).insert(held)
+			return
+		}
+	}
+	f.finish(held.request, held.outcome, held.batches)
+}
+
+func (f *Forwarder[T]) queueOf(chainID uint64) *heldQueue[T] {
+	i := slices.IndexFunc(f.undelivered, func(q *heldQueue[T]) bool { return q.chainID == chainID })
+	if i < 0 {
+		i, f.undelivered = len(f.undelivered), append(f.undelivered, &heldQueue[T]{chainID: chainID})
+	}
+	return f.undelivered[i]
+}
+
+func (q *heldQueue[T]) insert(held *heldReceipt[T]) {
+	behind := sort.Search(len(q.receipts), func(i int) bool { return q.receipts[i].awaited.Compare(held.awaited) > 0 })
+	q.receipts = slices.Insert(q.receipts, behind, held)
 }
 
 func (f *Forwarder[T]) receiveDelivered(from string, m *protocol.Delivered) {
@@ -65,11 +97,21 @@ func (f *Forwarder[T]) receiveDelivered(from string, m *protocol.Delivered) {
 	if d.ends == nil || d.epoch != m.Epoch {
 		*d = deliveries{epoch: m.Epoch, ends: map[uint64]protocol.Cursor{}}
 	}
+	hasNewHeight := d.settlementHeight != m.SettlementHeight
 	d.settlementHeight = m.SettlementHeight
 	for _, legs := range m.Chains {
 		d.ends[legs.ChainID] = legs.End
 	}
-	f.endHeld(func(held *heldReceipt[T]) bool { return d.covers(&held.promise) })
+	for _, q := range f.undelivered {
+		for len(q.receipts) > 0 && d.has(q.chainID, q.receipts[0].awaited) {
+			held := q.receipts[0]
+			q.receipts[0], q.receipts = nil, q.receipts[1:]
+			f.finishOrHold(held)
+		}
+	}
+	if hasNewHeight {
+		f.endHeld(func(held *heldReceipt[T]) bool { return d.settlementHeight > held.promise.Deadline })
+	}
 }
 
 // expireUndelivered gives up the held receipts whose requests arrived no later than arrivedBy.
@@ -83,28 +125,26 @@ func (f *Forwarder[T]) expireUndelivered(arrivedBy time.Time) {
 	})
 }
 
-// endHeld ends the held requests that hasEnded chooses, in order.
+// endHeld ends the held requests that hasEnded chooses.
 func (f *Forwarder[T]) endHeld(hasEnded func(*heldReceipt[T]) bool) {
-	kept := 0
-	for i := range f.undelivered {
-		held := &f.undelivered[i]
-		if hasEnded(held) {
+	for _, q := range f.undelivered {
+		q.receipts = slices.DeleteFunc(q.receipts, func(held *heldReceipt[T]) bool {
+			if !hasEnded(held) {
+				return false
+			}
 			f.finish(held.request, held.outcome, held.batches)
-			continue
-		}
-		if kept < i {
-			f.undelivered[kept] = *held
-		}
-		kept++
+			return true
+		})
 	}
-	f.undelivered = slices.Delete(f.undelivered, kept, len(f.undelivered))
 }
 
 // takeUndelivered returns the requests of the held receipts, for a new session to send again. The next leader may have
 // another log, so what this one has said is forgotten.
 func (f *Forwarder[T]) takeUndelivered() (requests []request[T]) {
-	for i := range f.undelivered {
-		requests = append(requests, f.undelivered[i].request)
+	for _, q := range f.undelivered {
+		for _, held := range q.receipts {
+			requests = append(requests, held.request)
+		}
 	}
 	f.undelivered, f.deliveries = nil, deliveries{}
 	return requests

@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -59,6 +60,39 @@ func TestAHeldReceiptLeavesOnlyOnTheWordOfItsLeader(t *testing.T) {
 		}
 		if got != c.want {
 			t.Errorf("%s: the client gets %s, and not %s", name, got, c.want)
+		}
+	}
+}
+
+func TestHeldReceiptsLeaveAsEachOfTheirChainsGetsItsLegs(t *testing.T) {
+	h := newHarness()
+	h.AwaitedChains = func(uint64) protocol.ChainFilter { return protocol.ChainFilterOf(1) | protocol.ChainFilterOf(2) }
+	h.receive("a", forwardertest.LeaderHeartbeat(1))
+	promised := [][]promise.Leg{ // A repeat's promise is older than those before it.
+		{{ChainID: 1, Position: 5}},
+		{{ChainID: 1, Position: 2}, {ChainID: 2, Position: 7}},
+		{{ChainID: 2, Position: 1}, {ChainID: 1, Position: 3}, {ChainID: 1, Position: 4}},
+		{{ChainID: 1, Position: 0}},
+	}
+	for tag, legs := range promised {
+		h.submit(1, 0)
+		m := forwardertest.Answer(h.sent[len(h.sent)-1].message.(*protocol.Submit))
+		m.Outcomes[0] = protocol.Outcome{Statement: wire.AppendStatement(nil, &promise.Promise{Deadline: 30, Legs: legs})}
+		m.MayBeUndelivered = true
+		if h.receive("a", m); len(h.results) > 0 {
+			t.Fatalf("receipt %d has left at once", tag)
+		}
+	}
+	var ends [3]promise.Position
+	for step := range 16 {
+		chain := uint64(1 + step%2)
+		ends[chain]++
+		h.receive("a", &protocol.Delivered{Epoch: 1, Chains: []protocol.DeliveredLegs{{ChainID: chain, End: protocol.Cursor{Next: ends[chain]}}}})
+		for tag, legs := range promised {
+			isLacking := slices.ContainsFunc(legs, func(leg promise.Leg) bool { return leg.Position >= ends[leg.ChainID] })
+			if _, hasLeft := h.results[uint64(tag)]; hasLeft == isLacking {
+				t.Fatalf("the chains have come to %v, and receipt %d has left: %t", ends[1:], tag, hasLeft)
+			}
 		}
 	}
 }

@@ -102,7 +102,7 @@ type Forwarder[T any] struct {
 	// undoable holds the requests whose refusals wait for settlement; see undoable.go.
 	undoable []undoableRefusal[T]
 	// undelivered holds the receipts that wait for deliveries to cover them; see delivery.go.
-	undelivered []heldReceipt[T]
+	undelivered []*heldQueue[T]
 	deliveries  deliveries
 	// sweptAt is when all these were last searched for expired requests.
 	sweptAt time.Time
