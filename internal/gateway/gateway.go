@@ -81,6 +81,8 @@ type replyTarget struct {
 	// unlessRepeat is the gateway's own refusal, if it has one. A repeat must get its promise all the same, so the leader is
 	// asked only for that.
 	unlessRepeat error
+	// hurried has the chain to which a query asks the leader to send the gathered legs.
+	hurried protocol.ChainFilter
 	// sender is the sender of the request's first leg.
 	sender common.Address
 	// hints has an ethtx.Hint for each transaction that is forwarded.
@@ -109,7 +111,7 @@ func newGateway(n *node.Node) *gateway {
 	g.trials.byConnection = map[uint64]*trialLine{}
 	g.IsAbandoned = func(t *replyTarget) bool { return t.ctx.Err() != nil }
 	g.HintsOf = func(t *replyTarget) []byte { return t.hints }
-	g.AwaitedChains = func(t *replyTarget) protocol.ChainFilter { return t.request.AwaitedChains() }
+	g.AwaitedChains = func(t *replyTarget) protocol.ChainFilter { return t.request.AwaitedChains() | t.hurried }
 	g.SendNow = n.Transport.SendNow
 	g.recovery.onBatch = g.dispatchBatch
 	g.recovery.allowed = maxBacklog
@@ -262,8 +264,13 @@ func (g *gateway) LatestReceipt(ctx context.Context, txHash common.Hash) (*promi
 
 // CommitCursor implements ethrpc.Backend. A heartbeat may be older than a receipt that another gateway has given, so it makes
 // a query. A leader of release 5 tells the cursor only in its next heartbeat, which follows the answer on their connection.
+// The caller waits until the chain has those legs, so the query asks the leader to send them at once.
 func (g *gateway) CommitCursor(ctx context.Context, chain int) (cursor protocol.Cursor, err error) {
-	if _, err := g.LatestReceipt(ctx, common.Hash{}); err != nil {
+	p := newPendingRequest(ctx, &protocol.Request{Kind: protocol.KindReceipt})
+	if chains := g.node.Net.Current().Chains; 0 <= chain && chain < len(chains) {
+		p.hurried = protocol.ChainFilterOf(chains[chain].ChainID)
+	}
+	if _, err := g.ask(p); err != nil {
 		return cursor, err
 	}
 	if end := g.bookEnd.Load(); end != nil && chain < len(end.CommitCursors) {
@@ -291,10 +298,15 @@ func (g *gateway) CommitCursor(ctx context.Context, chain int) (cursor protocol.
 // query forwards a query for a call that the JSON-RPC server has not shown to the load shedder, and waits for the
 // answer. The query passes the load shedder here, and counts in its client's load.
 func (g *gateway) query(ctx context.Context, r *protocol.Request) (any, error) {
+	return g.ask(newPendingRequest(ctx, r))
+}
+
+// ask is query for a request that is ready to be enqueued.
+func (g *gateway) ask(p *pendingRequest) (any, error) {
+	ctx := p.ctx
 	task := fairqueue.Of(ctx)
 	task.Pause()
 	defer task.Resume()
-	p := newPendingRequest(ctx, r)
 	client := ratelimit.Of(ctx)
 	defer client.End(p.units)
 	if !g.admits(client.Begin(p.units), p.units) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -44,21 +45,31 @@ func (g *gateway) mountHistory(methods jsonrpc.Methods) {
 	methods["keelhaul_getStatement"] = g.history.statement
 }
 
-// ReceiptAfter implements resolver.Sequencers.
+// ReceiptAfter implements resolver.Sequencers. The leader finds a request of one leg by its index, and then only the few
+// promises after that one are searched.
 func (g *gateway) ReceiptAfter(ctx context.Context, txHash common.Hash, after promise.Sequence) (*promise.Receipt, error) {
-	end, err := g.nextSequence(ctx, txHash)
+	end, alone, err := g.nextSequence(ctx, txHash)
 	if err != nil {
 		return nil, err
 	}
-	return g.feed.Find(ctx, txHash, after+1, end)
+	if alone == nil || alone.Promise.Sequence <= after || alone.Promise.Sequence >= end {
+		return g.feed.Find(ctx, txHash, after+1, end)
+	}
+	newer, err := g.feed.Find(ctx, txHash, alone.Promise.Sequence+1, end)
+	if err != nil {
+		return nil, err
+	}
+	return cmp.Or(newer, alone), nil
 }
 
-// nextSequence returns a number beyond every promise that was made before the call. It asks the leader about a transaction.
-func (g *gateway) nextSequence(ctx context.Context, txHash common.Hash) (promise.Sequence, error) {
-	return g.feed.NextSequence(ctx, func(ctx context.Context) (*protocol.BookEnd, error) {
-		_, err := g.LatestReceipt(ctx, txHash)
+// nextSequence returns a number beyond every promise that was made before the call. It asks the leader about a transaction,
+// and returns the LatestReceipt of that too.
+func (g *gateway) nextSequence(ctx context.Context, txHash common.Hash) (end promise.Sequence, latest *promise.Receipt, err error) {
+	end, err = g.feed.NextSequence(ctx, func(ctx context.Context) (_ *protocol.BookEnd, err error) {
+		latest, err = g.LatestReceipt(ctx, txHash)
 		return g.bookEnd.Load(), err
 	})
+	return end, latest, err
 }
 
 // WereOverridden implements resolver.Sequencers.

@@ -45,7 +45,7 @@ func (g *gateway) openPromises(ctx context.Context, p jsonrpc.Params) (any, erro
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	end, err := g.nextSequence(ctx, common.Hash{})
+	end, _, err := g.nextSequence(ctx, common.Hash{})
 	if err != nil {
 		return nil, err
 	}

@@ -42,8 +42,8 @@ const (
 	// oracleHedgeDelay is how long a call waits for one oracle before the next oracle is asked too.
 	oracleHedgeDelay = 250 * time.Millisecond
 	// minPollInterval and maxPollInterval bound the backoff between two questions to a chain. The first
-	// questions come within the 25 ms for which legs gather.
-	minPollInterval, maxPollInterval = 5 * time.Millisecond, 500 * time.Millisecond
+	// questions come within the time that legs take to reach it.
+	minPollInterval, maxPollInterval = 2 * time.Millisecond, 500 * time.Millisecond
 )
 
 // Sequencers are the book and the newest promises.
