@@ -58,7 +58,12 @@ func squareRepeatedlyIFMA(z, x *element, n int)
 //go:noescape
 func gatherIFMA(z *element, from *[Lanes]*uint64, stride uintptr)
 
-// loadIFMA implements jacobian.load.
+// beginPairsIFMA implements pairGroup.begin.
 //
 //go:noescape
-func loadIFMA(p *jacobian, from *[Lanes]*point, bytes int)
+func beginPairsIFMA(pairs *pairGroup, product *element)
+
+// finishPairsIFMA implements pairGroup.finish.
+//
+//go:noescape
+func finishPairsIFMA(pairs *pairGroup, inverse *element)

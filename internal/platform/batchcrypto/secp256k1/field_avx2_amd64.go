@@ -41,10 +41,15 @@ func rescaleAVX2(m *multiple, f, beta *element)
 //go:noescape
 func gatherAVX2(z *element, from *[Lanes]*uint64, stride uintptr)
 
-// loadAVX2 implements jacobian.load.
+// beginPairsAVX2 implements pairGroup.begin.
 //
 //go:noescape
-func loadAVX2(p *jacobian, from *[Lanes]*point, bytes int)
+func beginPairsAVX2(pairs *pairGroup, product *element)
+
+// finishPairsAVX2 implements pairGroup.finish.
+//
+//go:noescape
+func finishPairsAVX2(pairs *pairGroup, inverse *element)
 
 // storeFour implements jacobian.store for both backends, for the four lanes from that of firstLimb on.
 //
