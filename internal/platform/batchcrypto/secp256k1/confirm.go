@@ -11,13 +11,8 @@ import (
 	"github.com/holiman/uint256"
 )
 
-const (
-	// weightBytes is the size of the secret weight of each signature. That is a + b·λ, with 32 bits for each of a and b. Its digits
-	// take at most weightDigitBits.
-	weightBytes, weightDigitBits = 8, 36
-	// maxConfirmed is the most signatures in one sum. It keeps the sum's memory under 4 MB.
-	maxConfirmed = 640
-)
+// weightBits is the size of the secret weight of each signature. It makes Lanes windows of maxWindowBits.
+const weightBits = 64
 
 // ConfirmAll reports whether each Key and PointY, which may come from anyone, is what RecoverAll would give. For many
 // signatures that is several times cheaper than recovering them. False proves nothing: there may be too few signatures
@@ -34,11 +29,8 @@ func ConfirmAll(all []Recovery) bool {
 	}
 	c := confirmers.Get().(*confirmer)
 	defer confirmers.Put(c)
-	sums := (len(all)-1)/maxConfirmed + 1
-	for some := range slices.Chunk(all, (len(all)-1)/sums+1) {
-		if !c.weigh(some) || !c.isSumZero(some, radixFor(len(some), len(c.keys))) {
-			return false
-		}
+	if !c.weigh(all) || !c.isSumZero(all, windowBitsFor(len(all), len(c.keys))) {
+		return false
 	}
 	for i := range all {
 		all[i].Valid = true
@@ -53,21 +45,26 @@ var confirmed atomic.Uint64
 // Confirmed returns how many keys ConfirmAll has confirmed in this process.
 func Confirmed() uint64 { return confirmed.Load() }
 
-// radixFor returns the radix that needs the fewest additions. A key has four times as many digits as a signature's weight.
-func radixFor(signatures, keys int) *radix {
-	if signatures+4*keys < 700 {
-		return base8
+// windowBitsFor returns the width of window that needs the fewest additions. In each window, a signature costs
+// half an addition, a key two, and a bucket about 3.5.
+func windowBitsFor(signatures, keys int) (width uint) {
+	cost := func(width uint) int { return (signatures + 4*keys + 7<<(width-1)) * int((halfBits-1)/width+1) }
+	for width = minWindowBits; width < maxWindowBits && cost(width+1) < cost(width); {
+		width++
 	}
-	return base16
+	return width
 }
 
 // A confirmer is the reusable memory of ConfirmAll.
 type confirmer struct {
-	sum         bucketSum
+	given       jacobian // one point of each signature in a group
 	left, right element
-	inverses    []fr.Element // of each s
-	scratch     []fr.Element
-	weights     []byte
+	// signed holds each lane of given, and its negation.
+	signed   [Lanes][2]point
+	sum      bucketSum
+	inverses []fr.Element // of each s
+	scratch  []fr.Element
+	weights  []byte
 
 	// The signatures of one key share a term, so each further one costs a fifth. places has the index of each key.
 	keys   []keyTerm
@@ -96,7 +93,7 @@ func (c *confirmer) weigh(all []Recovery) bool {
 	if !invertAll(c.inverses, c.scratch) {
 		return false
 	}
-	c.weights = resized(c.weights, len(all)*weightBytes)
+	c.weights = resized(c.weights, len(all)*weightBits/8)
 	rand.Read(c.weights)
 
 	c.keys, c.ofG = c.keys[:0], fr.Element{}
@@ -113,73 +110,62 @@ func (c *confirmer) weigh(all []Recovery) bool {
 			place, c.places[one.Key] = len(c.keys), len(c.keys)
 			c.keys = append(c.keys, keyTerm{key: one.Key})
 		}
-		// R gets the weight, and the other two points get its negation, over s.
-		a, b := c.weightAt(i)
-		var ofLambda fr.Element
-		ofLambda.SetInt64(-b).Mul(&ofLambda, &lambdaElement)
-		factor.SetInt64(-a).Add(&factor, &ofLambda).Mul(&factor, &c.inverses[i])
-		ofKey := &c.keys[place].scalar
+		// The bits v stand for the weight 2v − (2^64 − 1) of R. The other two points get its negation, over s.
+		v, ofKey := c.weightAt(i), &c.keys[place].scalar
+		factor.Sub(&fr.Element{^v}, &fr.Element{v}).Mul(&factor, &c.inverses[i]).Mul(&factor, &montgomerySquare)
 		ofKey.Add(ofKey, r.Mul(&r, &factor))
 		c.ofG.Add(&c.ofG, digest.Mul(&digest, &factor))
 	}
 	return true
 }
 
-func (c *confirmer) weightAt(i int) (a, b int64) {
-	both := int64(binary.LittleEndian.Uint64(c.weights[i*weightBytes:]))
-	return both >> 32, int64(int32(both))
+func (c *confirmer) weightAt(i int) uint64 {
+	return binary.LittleEndian.Uint64(c.weights[i*weightBits/8:])
 }
 
 // isSumZero reports whether all points are on the curve, and their multiples, as weigh has left them, add up to zero.
-func (c *confirmer) isSumZero(all []Recovery, r *radix) bool {
-	c.sum.start(r)
-	var k [Lanes]gridScalar
+func (c *confirmer) isSumZero(all []Recovery, width uint) bool {
+	c.sum.start(width)
 	for group := range slices.Chunk(c.keys, lanesInUse()) {
+		var k scalars
 		for lane := range group {
-			k[lane] = onGrid(uint256.Int(group[lane].scalar))
+			k.set(lane, &group[lane].scalar)
 		}
-		isOnCurve := c.readPoints(len(group), func(lane int) (x, y []byte) { return group[lane].key[:32], group[lane].key[32:] })
-		if !isOnCurve || !c.sum.addGiven(k[:len(group)], sumBits) {
+		if !c.readPoints(len(group), func(lane int) (x, y []byte) { return group[lane].key[:32], group[lane].key[32:] }) {
 			return false
 		}
+		c.addSplit(&k, len(group))
 	}
 	for first := 0; first < len(all); first += lanesInUse() {
 		group := all[first:min(first+lanesInUse(), len(all))]
+		var k [Lanes]half
 		for lane := range group {
-			a, b := c.weightAt(first + lane)
-			k[lane] = gridScalar{widen(a), widen(b)}
+			k[lane] = half{c.weightAt(first + lane)}
 		}
-		isOnCurve := c.readPoints(len(group), func(lane int) (x, y []byte) { return group[lane].Signature[:32], group[lane].PointY[:] })
-		if !isOnCurve || !c.sum.addGiven(k[:len(group)], weightDigitBits) {
+		if !c.readPoints(len(group), func(lane int) (x, y []byte) { return group[lane].Signature[:32], group[lane].PointY[:] }) {
 			return false
 		}
+		c.addGiven(k[:len(group)], weightBits)
 	}
+
+	// A sum of zero would look like a failed addition, so G is added once more than the equations say.
+	ofG := c.sum.startingScalar()
+	ofG.Sub(&c.ofG, &ofG).Add(&ofG, &fr.Element{1})
+	var k scalars
+	k.set(0, &ofG)
+	c.given.affine = generator
+	c.addSplit(&k, 1)
+
 	sum := c.sum.finish()
-	return sum != nil && isMultipleOfG(sum, c.ofG.Sub(&c.sum.ofFillers, &c.ofG))
-}
-
-func widen(n int64) uint256.Int { return uint256.Int{uint64(n), uint64(n >> 63), uint64(n >> 63)} }
-
-// isMultipleOfG reports whether lane 0 of p is k·G, and no addition has failed. It overwrites p.
-func isMultipleOfG(p *jacobian, k *fr.Element) bool {
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
-	var u scalars
-	u.set(0, k)
-	u.spread()
-	w.multiplyG(&u)
-	q := &w.ofG
-	w.scale.set(&p.z)
-	w.scale.apply(&q.affine)
-	w.scale.set(&q.z)
-	w.scale.apply(&p.affine)
-	hasFailed := p.z.get(0) == uint256.Int{} || q.z.get(0) == uint256.Int{}
-	return !hasFailed && p.x.get(0) == q.x.get(0) && p.y.get(0) == q.y.get(0)
+	c.given.affine = generator
+	c.sum.scale.set(&sum.z)
+	c.sum.scale.apply(&c.given.affine)
+	return sum.z.get(0) != uint256.Int{} && sum.x.get(0) == c.given.x.get(0) && sum.y.get(0) == c.given.y.get(0)
 }
 
 func resized[T any](s []T, length int) []T { return slices.Grow(s[:0], length)[:length] }
 
-// readPoints sets c.sum.given to a point in each of the first lanes, and reports whether all are on the curve, with
+// readPoints sets c.given to a point in each of the first lanes, and reports whether all are on the curve, with
 // coordinates below p.
 func (c *confirmer) readPoints(lanes int, coordinates func(lane int) (x, y []byte)) bool {
 	for lane := range lanes {
@@ -188,15 +174,38 @@ func (c *confirmer) readPoints(lanes int, coordinates func(lane int) (x, y []byt
 		if !x.SetBytes32(xBytes).Lt(prime) || !y.SetBytes32(yBytes).Lt(prime) {
 			return false
 		}
-		c.sum.given.x.set(lane, &x)
-		c.sum.given.y.set(lane, &y)
+		c.given.x.set(lane, &x)
+		c.given.y.set(lane, &y)
 	}
-	square(&c.left, &c.sum.given.y)
-	curveAt(&c.right, &c.sum.given.x)
+	square(&c.left, &c.given.y)
+	curveAt(&c.right, &c.given.x)
 	for lane := range lanes {
 		if c.left.get(lane) != c.right.get(lane) {
 			return false
 		}
 	}
 	return true
+}
+
+// addSplit adds k times c.given to the sum, in the first lanes. It changes c.given.
+func (c *confirmer) addSplit(k *scalars, lanes int) {
+	c.addGiven(k.halves[0][:lanes], halfBits)
+	mul(&c.given.x, &c.given.x, &beta) // This multiplies the point by λ.
+	c.addGiven(k.halves[1][:lanes], halfBits)
+}
+
+// addGiven adds each scalar times its lane of c.given to the sum.
+func (c *confirmer) addGiven(scalars []half, bits uint) {
+	for sign := range 2 {
+		var to [Lanes]*point
+		for lane := range to {
+			to[lane] = &c.signed[lane][sign]
+		}
+		c.given.store(&to)
+		subtract(&c.given.y, 0, &c.given.y, 1, &c.given.y)
+	}
+	for lane := range scalars {
+		c.sum.add(&scalars[lane], bits, &c.signed[lane])
+	}
+	c.sum.flush()
 }

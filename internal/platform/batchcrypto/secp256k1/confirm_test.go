@@ -10,8 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 )
 
-func (c *confirmer) confirm(all []Recovery, r *radix) bool {
-	return c.weigh(all) && c.isSumZero(all, r)
+func (c *confirmer) confirm(all []Recovery, width uint) bool {
+	return c.weigh(all) && c.isSumZero(all, width)
 }
 
 func recovered(random *rand.Rand, count int) []Recovery {
@@ -26,11 +26,11 @@ func recovered(random *rand.Rand, count int) []Recovery {
 func TestTrueKeysAreConfirmedAtEveryWidthAlsoIfTheyRepeat(t *testing.T) {
 	onEverySIMDBackend(t, func(t *testing.T) {
 		random, c := rand.New(rand.NewPCG(1, 1)), newConfirmer()
-		for _, r := range []*radix{base8, base16} {
+		for width := uint(minWindowBits); width <= maxWindowBits; width++ {
 			for count := 1; count < 20; count++ {
 				all := recovered(random, count)
-				if !c.confirm(all, r) || !c.confirm(slices.Repeat(all, 9), r) {
-					t.Fatalf("%d keys are not confirmed with windows of %d bits", count, r.width)
+				if !c.confirm(all, width) || !c.confirm(slices.Repeat(all, 9), width) {
+					t.Fatalf("%d keys are not confirmed with windows of %d bits", count, width)
 				}
 			}
 		}
@@ -99,21 +99,6 @@ func TestNoFalseKeyIsConfirmed(t *testing.T) {
 	})
 }
 
-func TestAFalseKeyIsFoundInEverySumOfALongList(t *testing.T) {
-	onEverySIMDBackend(t, func(t *testing.T) {
-		honest := recovered(rand.New(rand.NewPCG(4, 4)), 2*maxConfirmed+1)
-		if !ConfirmAll(honest) {
-			t.Fatal("the true keys are not confirmed")
-		}
-		for place := 0; place < len(honest); place += maxConfirmed / 4 {
-			all := slices.Clone(honest)
-			if all[place].Digest[0]++; ConfirmAll(all) {
-				t.Fatalf("a false key is confirmed at %d", place)
-			}
-		}
-	})
-}
-
 func TestTheLibrarysKeysOfSpecialSignaturesAreConfirmed(t *testing.T) {
 	onEverySIMDBackend(t, func(t *testing.T) {
 		random := rand.New(rand.NewPCG(3, 3))
@@ -129,7 +114,8 @@ func TestTheLibrarysKeysOfSpecialSignaturesAreConfirmed(t *testing.T) {
 				t.Fatal(err)
 			}
 			one.PointY = [32]byte(crypto.FromECDSAPub(point)[33:])
-			if !newConfirmer().confirm(append(slices.Repeat(all, 4), one), base8) {
+			// A special point may equal a bucket that is still as it started, so the other signatures fill those first.
+			if !newConfirmer().confirm(append(slices.Repeat(all, 4), one), minWindowBits) {
 				t.Fatalf("digest %x, signature %x: not confirmed", one.Digest, one.Signature)
 			}
 		}
@@ -142,7 +128,7 @@ func BenchmarkConfirmAll(b *testing.B) {
 		for size := 8; size <= len(all) && activeBackend != backendLibrary; size *= 2 {
 			b.Run(fmt.Sprint(activeBackend, "/", size), func(b *testing.B) {
 				for b.Loop() {
-					c.confirm(all[:size], radixFor(size, size))
+					c.confirm(all[:size], windowBitsFor(size, size))
 				}
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N*size), "ns/key")
 			})

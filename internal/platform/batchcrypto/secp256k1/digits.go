@@ -1,113 +1,70 @@
 package secp256k1
 
-import (
-	"cmp"
-	"math/bits"
-	"slices"
-
-	"github.com/holiman/uint256"
-)
+import "github.com/holiman/uint256"
 
 // Since λ² + λ + 1 is 0, the numbers a + b·λ form a hexagonal grid in the plane, and its six units ±1, ±λ and ±λ² multiply a
-// point almost for free. This file writes scalars with such numbers as digits. In base 8, one addition then covers three bits
+// point almost for free. This file writes a scalar in base 8, with such numbers as digits. One addition then covers three bits
 // of both a and b, and eleven multiples of a point, times the units, give all 63 digits that are not zero.
+
+const (
+	// widthR is how many doublings lie between two digits.
+	widthR = 3
+	// digitsR is enough for a number from reduce, which is at most 3.5·8^42 from zero.
+	digitsR = 43
+)
 
 // A gridNumber is a + b·λ.
 type gridNumber struct{ a, b int8 }
 
-// norm returns the square of the distance from zero.
-func (n gridNumber) norm() int { return int(n.a)*int(n.a) - int(n.a)*int(n.b) + int(n.b)*int(n.b) }
+// multiplesOfR are the factors of the entries in the table of R. Each is the one before it plus a unit.
+var multiplesOfR = [...]gridNumber{{1, 0}, {2, 1}, {2, 0}, {3, 1}, {3, 2}, {3, 3}, {4, 4}, {4, 3}, {5, 3}, {4, 2}, {4, 1}}
 
-// A digit is one of its radix's entries times λ^turns, negated if sign is 1. Or else it is zero.
+// A digit is multiplesOfR[entry] times λ^turns, negated if sign is 1. Or else it is zero.
 type digit struct {
 	gridNumber
 	entry, turns, sign uint8
 	isZero             bool
 }
 
-// A radix has the digits for the base 2^width.
-type radix struct {
-	width   uint
-	entries []gridNumber
-	// byRemainder has a digit for each a and b modulo the base.
-	byRemainder []digit
-}
-
-// multiplesOfR are the entries of base 8, in an order in which each is the one before it plus a unit.
-var multiplesOfR = [...]gridNumber{{1, 0}, {2, 1}, {2, 0}, {3, 1}, {3, 2}, {3, 3}, {4, 4}, {4, 3}, {5, 3}, {4, 2}, {4, 1}}
-
-var base8, base16 = newRadix(3, multiplesOfR[:]), newRadix(4, nearestFirst(16))
-
-// nearestFirst lists a sixth of the grid, of which the units make the rest, up to a bound on a.
-func nearestFirst(bound int8) (all []gridNumber) {
-	for a := range bound {
-		for b := range a {
-			all = append(all, gridNumber{a, b})
+// digitsByRemainder has a digit for each a and b modulo 8.
+var digitsByRemainder = func() (all [1 << widthR][1 << widthR]digit) {
+	all[0][0].isZero = true
+	for entry, n := range multiplesOfR {
+		for turns := range uint8(3) {
+			for sign := range uint8(2) {
+				all[n.a&7][n.b&7] = digit{gridNumber: n, entry: uint8(entry), turns: turns, sign: sign}
+				n = gridNumber{-n.a, -n.b}
+			}
+			n = gridNumber{-n.b, n.a - n.b} // This multiplies it by λ.
 		}
-	}
-	slices.SortStableFunc(all, func(m, n gridNumber) int { return cmp.Compare(m.norm(), n.norm()) })
-	return all
-}
-
-// newRadix makes an entry of each candidate whose remainder has no digit yet.
-func newRadix(width uint, candidates []gridNumber) *radix {
-	r := &radix{width: width, byRemainder: make([]digit, 1<<(2*width))}
-	r.byRemainder[0].isZero = true
-	for _, n := range candidates {
-		if *r.digitOf(n) != (digit{}) {
-			continue
-		}
-		r.entries = append(r.entries, n)
-		for _, d := range timesUnits(n) {
-			d.entry = uint8(len(r.entries) - 1)
-			*r.digitOf(d.gridNumber) = d
-		}
-	}
-	return r
-}
-
-func timesUnits(n gridNumber) (all []digit) {
-	for turns := range uint8(3) {
-		all = append(all, digit{gridNumber: n, turns: turns}, digit{gridNumber: gridNumber{-n.a, -n.b}, turns: turns, sign: 1})
-		n = gridNumber{-n.b, n.a - n.b} // This multiplies it by λ.
 	}
 	return all
-}
+}()
 
-func (r *radix) digitOf(n gridNumber) *digit {
-	width, mask := r.width&7, uint8(1)<<(r.width&7)-1
-	return &r.byRemainder[(uint8(n.a)&mask)<<width|uint8(n.b)&mask]
-}
+// digits holds the scalar of R for each lane, lowest digit first.
+type digits [digitsR][Lanes]digit
 
-// A gridScalar is a + b·λ, with a and b in two's complement. Only their lowest 192 bits count.
-type gridScalar struct{ a, b uint256.Int }
-
-// onGrid returns a gridScalar that is k modulo n. It is at most 0.87·2^128 from zero.
-func onGrid(k uint256.Int) (s gridScalar) {
+// set stores k in one lane. It reports whether the digits add up to k, which no k is known to fail.
+func (all *digits) set(lane int, k uint256.Int) (isExact bool) {
 	c1, c2 := quotients(&k)
-	s.a, s.b = reduce(&k, &c1, &c2)
-	return s
-}
-
-// write fills into with the digits of k, the lowest first, and reports whether those were enough.
-func (r *radix) write(into []digit, k *gridScalar) (isExact bool) {
-	a, b := wide{k.a[0], k.a[1], k.a[2]}, wide{k.b[0], k.b[1], k.b[2]}
-	for i := range into {
-		d := r.digitOf(gridNumber{int8(a.low), int8(b.low)})
-		into[i], a, b = *d, a.without(d.a, r.width), b.without(d.b, r.width)
+	a, b := reduce(&k, &c1, &c2)
+	// The top digit gets all bits that are left, with the sign. Each rest is what the digits so far lack, in units of the next.
+	const top = (digitsR-1)*widthR - 64
+	topA, topB := int64(a[1]>>top|a[2]<<(64-top)), int64(b[1]>>top|b[2]<<(64-top))
+	lowA, highA, lowB, highB := a[0], a[1], b[0], b[1]
+	var restA, restB int64
+	for i := range digitsR - 1 {
+		restA, restB = all[i][lane].take(restA+int64(lowA&7), restB+int64(lowB&7))
+		lowA, highA = lowA>>widthR|highA<<(64-widthR), highA>>widthR
+		lowB, highB = lowB>>widthR|highB<<(64-widthR), highB>>widthR
 	}
-	return a == wide{} && b == wide{}
+	restA, restB = all[digitsR-1][lane].take(restA+topA, restB+topB)
+	return restA == 0 && restB == 0
 }
 
-// A wide is a number in two's complement.
-type wide struct{ low, middle, high uint64 }
-
-// without returns (w − lowest) / 2^width.
-func (w wide) without(lowest int8, width uint) wide {
-	extension := uint64(lowest >> 7)
-	low, borrow := bits.Sub64(w.low, uint64(lowest), 0)
-	middle, borrow := bits.Sub64(w.middle, extension, borrow)
-	high, _ := bits.Sub64(w.high, extension, borrow)
-	down, up := width&63, -width&63
-	return wide{low>>down | middle<<up, middle>>down | high<<up, uint64(int64(high) >> down)}
+// take sets d to the lowest digit of a + b·λ, and returns the number that the higher digits make.
+func (d *digit) take(a, b int64) (restA, restB int64) {
+	found := &digitsByRemainder[a&7][b&7]
+	*d = *found
+	return (a - int64(found.a)) >> widthR, (b - int64(found.b)) >> widthR
 }

@@ -58,12 +58,7 @@ func squareRepeatedlyIFMA(z, x *element, n int)
 //go:noescape
 func gatherIFMA(z *element, from *[Lanes]*uint64, stride uintptr)
 
-// beginPairsIFMA implements pairGroup.begin.
+// loadIFMA implements jacobian.load.
 //
 //go:noescape
-func beginPairsIFMA(pairs *pairGroup, product *element)
-
-// finishPairsIFMA implements pairGroup.finish.
-//
-//go:noescape
-func finishPairsIFMA(pairs *pairGroup, inverse *element)
+func loadIFMA(p *jacobian, from *[Lanes]*point, bytes int)

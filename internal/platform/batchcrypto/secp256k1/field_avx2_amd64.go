@@ -41,15 +41,10 @@ func rescaleAVX2(m *multiple, f, beta *element)
 //go:noescape
 func gatherAVX2(z *element, from *[Lanes]*uint64, stride uintptr)
 
-// beginPairsAVX2 implements pairGroup.begin.
+// loadAVX2 implements jacobian.load.
 //
 //go:noescape
-func beginPairsAVX2(pairs *pairGroup, product *element)
-
-// finishPairsAVX2 implements pairGroup.finish.
-//
-//go:noescape
-func finishPairsAVX2(pairs *pairGroup, inverse *element)
+func loadAVX2(p *jacobian, from *[Lanes]*point, bytes int)
 
 // storeFour implements jacobian.store for both backends, for the four lanes from that of firstLimb on.
 //

@@ -17,8 +17,6 @@ func doubleAVX2(*jacobian)                                            { panic("n
 func addAVX2(*jacobian, *affine)                                      { panic("no lanes") }
 func rescaleAVX2(_ *multiple, _, _ *element)                          { panic("no lanes") }
 func gatherAVX2(*element, *[Lanes]*uint64, uintptr)                   { panic("no lanes") }
-func beginPairsIFMA(*pairGroup, *element)                             { panic("no lanes") }
-func finishPairsIFMA(*pairGroup, *element)                            { panic("no lanes") }
-func beginPairsAVX2(*pairGroup, *element)                             { panic("no lanes") }
-func finishPairsAVX2(*pairGroup, *element)                            { panic("no lanes") }
+func loadIFMA(*jacobian, *[Lanes]*point, int)                         { panic("no lanes") }
+func loadAVX2(*jacobian, *[Lanes]*point, int)                         { panic("no lanes") }
 func storeFour(*[4]*point, *uint64)                                   { panic("no lanes") }

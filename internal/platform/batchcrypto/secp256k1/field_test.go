@@ -102,16 +102,6 @@ func formulasAtTheirBounds(t *testing.T) {
 			slices.Concat(m.x[:], m.y[:], []element{f}),
 			slices.Concat(wantM.x[:], wantM.y[:], []element{wantF}))
 
-		g, product := pairGroup{jacobian: start}, q.x
-		wantG, wantProduct := g, product
-		g.begin(&product)
-		wantG.beginInSteps(&wantProduct)
-		same("begin", []element{g.before, g.ratio, product}, []element{wantG.before, wantG.ratio, wantProduct})
-		g.ratio, wantG.ratio, product, wantProduct = q.y, q.y, start.y, start.y
-		g.finish(&product)
-		wantG.finishInSteps(&wantProduct)
-		same("finish", []element{g.x, g.y, product}, []element{wantG.x, wantG.y, wantProduct})
-
 		new(powers).extend(&got.x, &q.x, 1, &one)
 		square(&want.x, &q.x)
 		same("extend", []element{got.x}, []element{want.x})

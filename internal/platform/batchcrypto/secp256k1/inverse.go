@@ -16,7 +16,7 @@ var montgomerySquare = *new(fr.Element).SetBigInt(new(uint256.Int).Neg(order).To
 // give the values of the limbs, with P(i) for the product of numbers[:i] and k for len(numbers). before is scratch
 // memory, in which before[i] becomes P(i)·R^(1−i).
 //
-// One multiplication checks the result of modulus.invert, so that a bug in that function cannot yield a wrong key. If the
+// One multiplication checks the result of invertScalar, so that a bug in that function cannot yield a wrong key. If the
 // check fails, invertAll reports false, and the signatures of the group go to the library instead.
 func invertAll(numbers, before []fr.Element) bool {
 	product := fr.One() // R, and P(k)·R^(1−k) after the loop
@@ -24,9 +24,9 @@ func invertAll(numbers, before []fr.Element) bool {
 		before[i] = product
 		product.Mul(&product, &numbers[i])
 	}
-	inverse := fr.Element(scalarModulus.invert(uint256.Int(product))) // R^(k−1)/P(k)
-	inverse.Mul(&inverse, &montgomerySquare)                          // R^k/P(k)
-	product.Mul(&product, &inverse)                                   // a plain 1, and not fr.One(), which is R
+	inverse := fr.Element(invertScalar(uint256.Int(product))) // R^(k−1)/P(k)
+	inverse.Mul(&inverse, &montgomerySquare)                  // R^k/P(k)
+	product.Mul(&product, &inverse)                           // a plain 1, and not fr.One(), which is R
 	if product != (fr.Element{1}) {
 		return false
 	}
@@ -51,35 +51,22 @@ func toSigned(k *uint256.Int) signed {
 	}
 }
 
-// A modulus is n or p.
-type modulus struct {
-	value  *uint256.Int
-	signed signed
-	// inverse times value is 1 modulo 2^64.
-	inverse int64
-}
+var signedOrder = toSigned(order)
 
-var scalarModulus, fieldModulus = newModulus(order), newModulus(prime)
+// orderInverse times n is 1 modulo 2^62.
+const orderInverse = 0x34f20099aa774ec1
 
-func newModulus(value *uint256.Int) *modulus {
-	inverse := value[0] // It is right in 3 bits, and each of Newton's steps doubles those.
-	for range 5 {
-		inverse *= 2 - value[0]*inverse
-	}
-	return &modulus{value, toSigned(value), int64(inverse)}
-}
-
-// invert returns 1/k modulo n, for k from 1 to n − 1, by the division steps of Bernstein and Yang (2019).
+// invertScalar returns 1/k modulo n, for k from 1 to n − 1, by the division steps of Bernstein and Yang (2019).
 // Throughout, f = d·k and g = e·k modulo n. The steps bring g to zero and f to 1 or −1, so the inverse is d or −d.
-func (n *modulus) invert(k uint256.Int) uint256.Int {
-	f, g := n.signed, toSigned(&k)
+func invertScalar(k uint256.Int) uint256.Int {
+	f, g := signedOrder, toSigned(&k)
 	d, e := signed{}, signed{1}
 	delta := 1
 	for g != (signed{}) {
 		var m matrix
 		m, delta = divisionSteps(uint64(f[0]), uint64(g[0]), delta)
-		f, g = m[0].apply(&f, &g, 0, n), m[1].apply(&f, &g, 0, n)
-		d, e = m[0].applyModulo(&d, &e, n), m[1].applyModulo(&d, &e, n)
+		f, g = m[0].apply(&f, &g, 0), m[1].apply(&f, &g, 0)
+		d, e = m[0].applyModulo(&d, &e), m[1].applyModulo(&d, &e)
 	}
 
 	// d is not reduced modulo n, and may be negative. Each pass of the loop adds at most n to the larger of |d| and
@@ -89,17 +76,17 @@ func (n *modulus) invert(k uint256.Int) uint256.Int {
 		uint64(d[0]) | uint64(d[1])<<62, uint64(d[1])>>2 | uint64(d[2])<<60,
 		uint64(d[2])>>4 | uint64(d[3])<<58, uint64(d[3])>>6 | uint64(d[4])<<56,
 	}
-	top := d[4] >> 8
-	var high, inverse uint256.Int
-	high.Mul(high.Neg(n.value), uint256.NewInt(uint64(max(top, -top)))) // 2^256 − n has at most 129 bits.
-	if top < 0 {
-		high.Sub(n.value, &high)
+	if !low.Lt(order) {
+		low.Sub(&low, order)
 	}
-	inverse.AddMod(&low, &high, n.value)
+	inverse := fr.Element(low)
+	var high fr.Element
+	high.SetInt64(d[4] >> 8) // The Montgomery form of this part is the part times 2^256, which is its true weight.
+	inverse.Add(&inverse, &high)
 	if f[4] < 0 {
-		inverse.Sub(n.value, &inverse)
+		inverse.Neg(&inverse)
 	}
-	return inverse
+	return uint256.Int(inverse)
 }
 
 // A matrix is the effect of 62 division steps. Applied to f and g, its two rows give 2^62 times the next f and the next
@@ -137,10 +124,10 @@ func divisionSteps(f, g uint64, delta int) (matrix, int) {
 }
 
 // apply returns (first·x + second·y + multiple·n) / 2^62. The division must be exact.
-func (r row) apply(x, y *signed, multiple int64, n *modulus) (z signed) {
+func (r row) apply(x, y *signed, multiple int64) (z signed) {
 	var sum int128
 	for k := range x {
-		sum = sum.addProduct(r.first, x[k]).addProduct(r.second, y[k]).addProduct(multiple, n.signed[k])
+		sum = sum.addProduct(r.first, x[k]).addProduct(r.second, y[k]).addProduct(multiple, signedOrder[k])
 		if k > 0 {
 			z[k-1] = int64(sum.low & mask62)
 		}
@@ -151,10 +138,10 @@ func (r row) apply(x, y *signed, multiple int64, n *modulus) (z signed) {
 }
 
 // applyModulo returns (first·x + second·y) / 2^62 modulo n.
-func (r row) applyModulo(x, y *signed, n *modulus) signed {
+func (r row) applyModulo(x, y *signed) signed {
 	// Adding this multiple of n clears the low 62 bits, which makes the division exact.
-	multiple := -(r.first*x[0] + r.second*y[0]) * n.inverse & mask62
-	return r.apply(x, y, multiple, n)
+	multiple := -(r.first*x[0] + r.second*y[0]) * orderInverse & mask62
+	return r.apply(x, y, multiple)
 }
 
 type int128 struct {

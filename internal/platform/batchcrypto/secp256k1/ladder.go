@@ -1,6 +1,7 @@
 package secp256k1
 
 import (
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -13,12 +14,6 @@ import (
 // widthG is the bits in one digit of the scalar that multiplies G. It must divide halfBits. The tables of G are built once,
 // and so can be larger than that of R, which is built for each signature.
 const widthG = 10
-
-// digitsR is how many digits in base 8 the scalar of R takes.
-const digitsR = 43
-
-// digits holds the scalar of R for each lane.
-type digits [Lanes][digitsR]digit
 
 // A workspace is the memory of one pass, which recovers one key in each SIMD lane. Workspaces are reused through a
 // pool. Every field consists of values of type element, whose size is a multiple of a cache line, and none is a
@@ -150,22 +145,21 @@ func (w *workspace) multiplyR(v *digits) {
 	// The formulas know no point at infinity. So a lane gets its sum back after a digit of zero, and isEmpty until its first
 	// other digit.
 	var isEmpty [Lanes]bool
-	w.sum.set(w.multipleOfR(v, digitsR-1))
-	lanes := lanesInUse()
-	for lane := range lanes {
-		isEmpty[lane] = v[lane][digitsR-1].isZero
+	top := &v[digitsR-1]
+	w.sum.set(w.multipleOfR(top))
+	for lane := range lanesInUse() {
+		isEmpty[lane] = top[lane].isZero
 	}
-	for place := digitsR - 2; place >= 0; place-- {
-		w.sum.doubleTimes(base8.width)
-		for lane := range lanes {
-			if v[lane][place].isZero {
-				w.copy.copyLane(lane, &w.sum.affine, &w.sum.z)
-			}
+	for i := digitsR - 2; i >= 0; i-- {
+		w.sum.doubleTimes(widthR)
+		lanes := v[i][:lanesInUse()]
+		if slices.ContainsFunc(lanes, func(d digit) bool { return d.isZero }) {
+			w.copy = w.sum
 		}
-		term := w.multipleOfR(v, place)
+		term := w.multipleOfR(&v[i])
 		w.sum.add(term)
 		for lane := range lanes {
-			if v[lane][place].isZero {
+			if lanes[lane].isZero {
 				w.sum.copyLane(lane, &w.copy.affine, &w.copy.z)
 			} else if isEmpty[lane] {
 				w.sum.copyLane(lane, term, &one)
@@ -184,17 +178,17 @@ func (w *workspace) fillTableOfR() {
 	subtract(&units.y[1], 0, &units.y[0], 1, &units.y[0])
 	w.fillTable(w.table[:], &w.point, func(i int) *affine {
 		from, to := multiplesOfR[i-1], multiplesOfR[i]
-		unit := base8.digitOf(gridNumber{to.a - from.a, to.b - from.b})
+		unit := digitsByRemainder[(to.a-from.a)&7][(to.b-from.b)&7]
 		w.term.x, w.term.y = units.x[unit.turns], units.y[unit.sign]
 		return &w.term
 	})
 }
 
-// multipleOfR returns R times each lane's digit at one place. For a digit of zero, it returns R.
-func (w *workspace) multipleOfR(v *digits, place int) *affine {
+// multipleOfR returns R times each lane's digit. For a digit of zero, it returns R.
+func (w *workspace) multipleOfR(lanes *[Lanes]digit) *affine {
 	var xs, ys [Lanes]*uint64
 	for lane := range lanesInUse() {
-		d := &v[lane][place]
+		d := &lanes[lane]
 		m := &w.table[d.entry]
 		xs[lane], ys[lane] = &m.x[d.turns][0][lane], &m.y[d.sign][0][lane]
 	}

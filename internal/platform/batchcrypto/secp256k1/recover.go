@@ -16,7 +16,7 @@
 // inverse.go, scalar.go and digits.go prepare the scalars u and v, and ladder.go computes u·G + v·R. curve.go has the operations
 // on points, and field.go the arithmetic modulo p. The field assembly files are written by hand, and the formulas
 // assembly files by the program in generate. confirm.go checks keys that another node has recovered, with one sum for
-// many signatures, which buckets.go computes with the additions of pairs.go.
+// many signatures, which buckets.go computes.
 package secp256k1
 
 import (
@@ -119,7 +119,7 @@ func (w *workspace) recoverPass(group []Recovery, inversesOfR, s []fr.Element, d
 		var digest fr.Element
 		readScalar(&digest, group[i].Digest[:])
 		u.set(i, digest.Neg(&digest).Mul(&digest, &inversesOfR[i]))
-		done[i] = done[i] && base8.write(v[i][:], new(onGrid(uint256.Int(*s[i].Mul(&s[i], &inversesOfR[i])))))
+		done[i] = done[i] && v.set(i, uint256.Int(*s[i].Mul(&s[i], &inversesOfR[i])))
 	}
 	if len(group) <= lanesInUse()/2 {
 		u.spread()

@@ -264,14 +264,12 @@ func finishesOrGivesUp(t *testing.T) {
 func TestInvertsScalars(t *testing.T) {
 	random := rand.New(rand.NewPCG(8, 8))
 	for range 50_000 * *effort {
-		for _, m := range []*modulus{scalarModulus, fieldModulus} {
-			k := new(big.Int).Mod(special(random), m.value.ToBig())
-			if k.Sign() == 0 {
-				continue
-			}
-			if got := m.invert(*uint256.MustFromBig(k)); got.ToBig().Cmp(new(big.Int).ModInverse(k, m.value.ToBig())) != 0 {
-				t.Fatalf("the inverse of %x is not %x", k, got.ToBig())
-			}
+		k := modN(special(random))
+		if k.Sign() == 0 {
+			continue
+		}
+		if got := invertScalar(*uint256.MustFromBig(k)); got.ToBig().Cmp(new(big.Int).ModInverse(k, n)) != 0 {
+			t.Fatalf("the inverse of %x is not %x", k, got.ToBig())
 		}
 	}
 }
@@ -307,6 +305,7 @@ func TestDigitsAddUpToTheScalar(t *testing.T) {
 // The numbers that lie farthest from zero after reduce are those whose quotients are both about to be rounded the other way.
 func TestDigitsOnTheGridAddUpToTheScalar(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 6))
+	var all digits
 	for round := range 10_000 * *effort {
 		k := modN(special(random))
 		if round%2 == 0 {
@@ -319,21 +318,18 @@ func TestDigitsOnTheGridAddUpToTheScalar(t *testing.T) {
 			b := new(big.Int).Sub(part(e2, a1.ToBig()), part(e1, b1.ToBig()))
 			k = modN(a.Add(a, times(b, lambda)))
 		}
-		for r, length := range map[*radix]int{base8: digitsR, base16: sumBits / 4} {
-			all, sum := make([]digit, length), new(big.Int)
-			isExact := r.write(all, new(onGrid(*uint256.MustFromBig(k))))
-			for _, d := range slices.Backward(all) {
-				if sum.Lsh(sum, r.width); d.isZero {
-					continue
-				}
-				entry := r.entries[d.entry]
-				value := new(big.Int).Add(big.NewInt(int64(entry.a)), times(big.NewInt(int64(entry.b)), lambda))
-				value = times(value, new(big.Int).Exp(lambda, big.NewInt(int64(d.turns)), n))
-				sum.Add(sum, times(value, big.NewInt(1-2*int64(d.sign))))
+		isExact, sum := all.set(0, *uint256.MustFromBig(k)), new(big.Int)
+		for _, lanes := range slices.Backward(all[:]) {
+			if sum.Lsh(sum, widthR); lanes[0].isZero {
+				continue
 			}
-			if !isExact || modN(sum).Cmp(k) != 0 {
-				t.Fatalf("the digits of %x add up to %x, and are called exact: %t", k, modN(sum), isExact)
-			}
+			d, entry := lanes[0], multiplesOfR[lanes[0].entry]
+			value := new(big.Int).Add(big.NewInt(int64(entry.a)), times(big.NewInt(int64(entry.b)), lambda))
+			value = times(value, new(big.Int).Exp(lambda, big.NewInt(int64(d.turns)), n))
+			sum.Add(sum, times(value, big.NewInt(1-2*int64(d.sign))))
+		}
+		if !isExact || modN(sum).Cmp(k) != 0 {
+			t.Fatalf("the digits of %x add up to %x, and are called exact: %t", k, modN(sum), isExact)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package secp256k1
 import (
 	"math/bits"
 
-	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 	"github.com/holiman/uint256"
 )
 
@@ -17,9 +16,6 @@ var (
 	a1    = uint256.MustFromHex("0x3086d221a7d46bcde86c90e49284eb15")
 	b1    = uint256.MustFromHex("0xe4437ed6010e88286f547fa90abfe4c3")
 	a2    = uint256.MustFromHex("0x114ca50f7a8e2f3f657c1108d9d44cfd8")
-
-	lambdaElement = *new(fr.Element).SetBytes(
-		uint256.MustFromHex("0x5363ad4cc05c30e0a5261c028812645a122e22ea20816678df02967c1b23bd72").Bytes())
 
 	// These are a1/n and b1/n, times 2^384.
 	a1OverOrder = uint256.MustFromHex("0x3086d221a7d46bcde86c90e49284eb153daa8a1471e8ca7fe893209a45dbb031")

@@ -48,23 +48,3 @@ func (m *multiple) rescaleInSteps(f *element) {
 	mul(&m.x[2], &m.x[1], &beta)
 	subtract(&m.y[1], 0, &m.y[0], 1, &m.y[0])
 }
-
-func (g *pairGroup) beginInSteps(product *element) {
-	g.before = *product
-	subtract(&g.ratio, 1, &g.z, 1, &g.x)
-	mul(product, product, &g.ratio)
-}
-
-func (g *pairGroup) finishInSteps(inverse *element) {
-	slope, t, x := new(element), new(element), g.x
-	subtract(slope, 1, &g.z, 1, &g.y)
-	mul(slope, slope, inverse)
-	mul(slope, slope, &g.before)
-	mul(inverse, inverse, &g.ratio)
-	square(t, slope)
-	subtract(t, 1, t, 1, &g.ratio)
-	subtract(&g.x, 1, t, 2, &x) // x′ = slope² − x₁ − x₂
-	subtract(t, 1, &x, 1, &g.x)
-	mul(t, t, slope)
-	subtract(&g.y, 1, t, 1, &g.y) // y′ = slope·(x₁ − x′) − y₁
-}

@@ -31,8 +31,8 @@ func main() {
 
 // formulas lists the routines to generate for each target.
 var formulas = map[*target][]func(*routine){
-	ifma: {double, add, rescale, beginPairs, finishPairs, squareRepeatedly},
-	avx2: {double, add, rescale, beginPairs, finishPairs, mul, square},
+	ifma: {double, add, rescale, squareRepeatedly},
+	avx2: {double, add, rescale, mul, square},
 }
 
 // assembly returns the text of a target's assembly file.
@@ -55,7 +55,6 @@ const (
 	atY
 	atZ
 	atRatio
-	atBefore // only in a pairGroup
 )
 
 // double computes what doubleInSteps does in the package's tests.
@@ -118,34 +117,6 @@ func rescale(r *routine) {
 	turned := mul(r.load("DX", 0), x)
 	r.store("DI", atX1, turned)
 	r.store("DI", atX2, r.carry(r.negated(r.plus(x, turned)))) // beta² is −1 − beta.
-}
-
-// beginPairs computes what beginInSteps does.
-func beginPairs(r *routine) {
-	r.name = "beginPairs"
-	r.arguments = []argument{{"pairs", "DI"}, {"product", "SI"}}
-	before := r.load("SI", 0)
-	r.store("DI", atBefore, before)
-	deltaX := r.carry(r.minus(r.load("DI", atZ), r.load("DI", atX)))
-	r.store("DI", atRatio, deltaX)
-	r.store("SI", 0, r.carry(r.reduce(r.product(before, deltaX))))
-}
-
-// finishPairs computes what finishInSteps does.
-func finishPairs(r *routine) {
-	r.name = "finishPairs"
-	r.arguments = []argument{{"pairs", "DI"}, {"inverse", "SI"}}
-	mul := func(a, b number) number { return r.carry(r.reduce(r.product(a, b))) }
-	x, y, deltaX, inverse := r.load("DI", atX), r.load("DI", atY), r.load("DI", atRatio), r.load("SI", 0)
-
-	byDeltaX := mul(inverse, r.load("DI", atBefore))
-	deltaY := r.carry(r.minus(r.load("DI", atZ), y))
-	slope := mul(deltaY, byDeltaX)
-	r.store("SI", 0, mul(inverse, deltaX))
-	newX := r.minus(r.reduce(r.square(slope)), r.plus(deltaX, r.times(2, x)))
-	back := r.carry(r.minus(x, newX))
-	r.store("DI", atX, r.carry(newX))
-	r.store("DI", atY, r.carry(r.minus(r.reduce(r.product(slope, back)), y)))
 }
 
 // squareRepeatedly computes z = x^(2^n). It has nothing to interleave, so it spends extra multiplications to shorten
