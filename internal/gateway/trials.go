@@ -35,13 +35,8 @@ var watches = map[protocol.Demand][]protocol.Watch{
 	protocol.MustSucceedExactly: slices.Repeat([]protocol.Watch{protocol.WatchAll}, 5),
 }
 
-const (
-	// quickTrials is how many trials take the chain's state as it is. The later ones first ask the leader which legs it must have, in case
-	// the earlier ones were outdated because the chain gets its legs late.
-	quickTrials = 3
-	// trialTimeout is how long after its arrival a request may still be tried. It must then pass the recovery queue.
-	trialTimeout = maxQueueWait - 500*time.Millisecond
-)
+// trialTimeout is how long after its arrival a request may still be tried. It must then pass the recovery queue.
+const trialTimeout = maxQueueWait - 500*time.Millisecond
 
 func readDemand(v *fastjson.Value, r *protocol.Request) error {
 	switch {
@@ -181,9 +176,10 @@ func (g *gateway) tryAndForward(p *pendingRequest) {
 		return
 	}
 	blocks := map[int]promise.BlockNumber{} // those that the book has named, by chain
-	for left, made := watches[r.Demand], 0; ; left, made = left[1:], made+1 {
+	for left := watches[r.Demand]; ; left = left[1:] {
 		var failure error
-		r.Trial, failure = g.try(p, chains, blocks, made >= quickTrials)
+		// A later trial must have the leg that has outdated the last one, which may still be on its way to the chain.
+		r.Trial, failure = g.try(p, chains, blocks, r.Trial != nil)
 		r.Trial.Watches = left[0]
 		result, err := g.forwardCopy(p)
 		outdated, isOutdated := errors.AsType[*outdatedTrial](err)
