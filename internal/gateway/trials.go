@@ -35,8 +35,29 @@ var watches = map[protocol.Demand][]protocol.Watch{
 	protocol.MustSucceedExactly: slices.Repeat([]protocol.Watch{protocol.WatchAll}, 5),
 }
 
-// trialTimeout is how long after its arrival a request may still be tried. It must then pass the recovery queue.
-const trialTimeout = maxQueueWait - 500*time.Millisecond
+const (
+	// trialTimeout is how long after its arrival a request may still be tried. It must then pass the recovery queue.
+	trialTimeout = maxQueueWait - 500*time.Millisecond
+	// busyLegsPerSecond is the rate from which on most trials with WatchAll are outdated. They would only let a rival get there first.
+	busyLegsPerSecond = 500
+)
+
+// watchesFor returns what the trials of a request on some chains are to watch.
+func (h *heardHeartbeat) watchesFor(demand protocol.Demand, chains []int) []protocol.Watch {
+	const shortestMs = 50 // A few legs at the start of a block make no rate.
+	isBusy := func(chain int) bool {
+		if chain >= len(h.Slots) || h.Slots[chain].CommitCursor.Block < h.Slots[chain].OpenBlock {
+			return false
+		}
+		slot := &h.Slots[chain]
+		return int64(slot.CommitCursor.Next)*1000 > busyLegsPerSecond*max(int64(slot.TimeMs-slot.OpenSinceMs), shortestMs)
+	}
+	all := watches[demand]
+	if demand == protocol.MustSucceed && slices.ContainsFunc(chains, isBusy) {
+		return all[slices.Index(all, protocol.WatchRecipients):]
+	}
+	return all
+}
 
 func readDemand(v *fastjson.Value, r *protocol.Request) error {
 	switch {
@@ -170,13 +191,14 @@ func (g *gateway) evmChainsOf(r *protocol.Request) (chains []int) {
 func (g *gateway) tryAndForward(p *pendingRequest) {
 	r, chains := p.request, g.evmChainsOf(p.request)
 	r.MayWait, r.MayWaitForGap = false, false
-	if heard := g.lastHeartbeat.Load(); heard == nil || !heard.HasRelease6 {
+	heard := g.lastHeartbeat.Load()
+	if heard == nil || !heard.HasRelease6 {
 		p.unlessRepeat = refusal.Unavailable.Because("mustSucceed needs a leader, and a network that has finished its upgrade to release 6")
 		g.recovery.enqueue(p)
 		return
 	}
 	blocks := map[int]promise.BlockNumber{} // those that the book has named, by chain
-	for left := watches[r.Demand]; ; left = left[1:] {
+	for left := heard.watchesFor(r.Demand, chains); ; left = left[1:] {
 		var failure error
 		// A later trial must have the leg that has outdated the last one, which may still be on its way to the chain.
 		r.Trial, failure = g.try(p, chains, blocks, r.Trial != nil)
