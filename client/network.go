@@ -20,6 +20,8 @@ import (
 type Network struct {
 	// Domain ties signatures to this network.
 	Domain promise.Domain
+	// Operator is the key that changes the signers and moves the collateral. It is zero at a gateway of release 5.
+	Operator common.Address
 	// Signers are the keys whose signatures bind the operator.
 	Signers []common.Address
 	// RetiredSigners are the keys that were retired. Their old receipts stay valid after they have left Signers.
@@ -180,6 +182,7 @@ func (n *Network) Seal(leg promise.Leg) time.Time {
 func (n *Network) UnmarshalJSON(text []byte) error {
 	var in struct {
 		Domain                                    promise.Domain
+		Operator                                  common.Address
 		Signers                                   []common.Address
 		RetiredSigners                            []RetiredSigner
 		Predecessors                              []Predecessor
@@ -197,6 +200,7 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 	}
 	*n = Network{
 		Domain:          in.Domain,
+		Operator:        in.Operator,
 		Signers:         in.Signers,
 		RetiredSigners:  in.RetiredSigners,
 		Predecessors:    in.Predecessors,

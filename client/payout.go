@@ -224,16 +224,27 @@ func (r *Record) awaitPayersTurn(ctx context.Context, account common.Address) (d
 //
 // Calls for one key take turns. If another process takes the nonce first, even for an equal payout, the error is ErrNonceTooLow.
 func (c *Client) Payout(ctx context.Context, key *ecdsa.PrivateKey, options PayoutOptions) (Payout, error) {
-	address := crypto.PubkeyToAddress(key.PublicKey)
+	sign := func(_ context.Context, p *promise.Payout) (promise.Signature, error) {
+		err := p.Sign(c.Network().Domain, key)
+		return p.Signature, err
+	}
+	return c.PayoutOf(ctx, crypto.PubkeyToAddress(key.PublicKey), sign, options)
+}
+
+// A PayoutSigner returns an account's EIP-712 signature of a payout, under the network's Domain.
+type PayoutSigner func(context.Context, *promise.Payout) (promise.Signature, error)
+
+// PayoutOf is Payout for an account whose key is elsewhere.
+func (c *Client) PayoutOf(ctx context.Context, address common.Address, sign PayoutSigner, options PayoutOptions) (Payout, error) {
 	if options.Nonce == nil {
 		done, err := c.awaitPayersTurn(ctx, address)
 		if err != nil {
 			return Payout{}, err
 		}
 		defer done()
-		return c.payOut(ctx, key, options)
+		return c.payOut(ctx, address, sign, options)
 	}
-	p, err := c.payOut(ctx, key, options)
+	p, err := c.payOut(ctx, address, sign, options)
 	id := payoutID(address, *options.Nonce)
 	sent, isUnresolved := c.unresolvedPayouts.find(idOfCall(id, options.Tag))
 	if !isUnresolved {
@@ -251,8 +262,7 @@ func (c *Client) Payout(ctx context.Context, key *ecdsa.PrivateKey, options Payo
 	return p, err
 }
 
-func (c *Client) payOut(ctx context.Context, key *ecdsa.PrivateKey, options PayoutOptions) (Payout, error) {
-	address := crypto.PubkeyToAddress(key.PublicKey)
+func (c *Client) payOut(ctx context.Context, address common.Address, sign PayoutSigner, options PayoutOptions) (Payout, error) {
 	if err := c.checkNotReplaced(ctx); err != nil {
 		return Payout{}, err
 	}
@@ -279,7 +289,7 @@ func (c *Client) payOut(ctx context.Context, key *ecdsa.PrivateKey, options Payo
 	if order.ChainID = chain.ChainID; amount.Sign() < 0 || order.Amount.SetFromBig(amount) {
 		return Payout{}, fmt.Errorf("%w: %s wei is no amount", ErrMalformed, amount)
 	}
-	if err := order.Sign(c.Network().Domain, key); err != nil {
+	if order.Signature, err = sign(ctx, order); err != nil {
 		return Payout{}, err
 	}
 	tag := options.Tag

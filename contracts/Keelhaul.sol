@@ -49,6 +49,26 @@ library Keelhaul {
         bytes signature;
     }
 
+    /// A network's keys, after its first `changes` changes. Start them from `keelhaul_getKeyChanges` and
+    /// `keelhaul_network`, without the signers that are retired.
+    struct Keys {
+        address operator;
+        uint64 changes;
+        mapping(address => bool) signers;
+    }
+
+    /// An item of `keelhaul_getKeyChanges`.
+    struct KeyChange {
+        string action;
+        uint64 nonce;
+        address account;
+        uint256 amount;
+        bytes32 digest;
+        bytes signature;
+    }
+
+    /// The operator has not signed this as the change that follows those that the keys have.
+    error NotTheNextKeyChange();
     /// The promise does not have 1 to 16 legs, or the proof has more than 32 hashes. Settlement would refuse a claim.
     error MalformedReceipt();
     error SequenceOutsideBatch();
@@ -75,6 +95,9 @@ library Keelhaul {
         keccak256("EIP712Domain(string name,string version,uint256 chainId,bytes32 salt)");
     bytes32 private constant BATCH_TYPE =
         keccak256("Batch(uint64 epoch,uint64 firstSequence,uint32 count,bytes32 root)");
+    bytes32 private constant ORDER_TYPE = keccak256(
+        "OperatorOrder(string action,uint64 nonce,uint64 keyChange,address account,uint256 amount,bytes32 digest)"
+    );
     bytes32 private constant LEG_TYPE =
         keccak256("Leg(uint64 chainId,uint64 blockNumber,uint32 position,bytes32 txHash)");
     bytes32 private constant PROMISE_TYPE = keccak256(
@@ -86,6 +109,19 @@ library Keelhaul {
     /// the settlement chain's, and not that of the chain on which this contract runs.
     function domainSeparator(uint256 chainId, bytes32 salt) internal pure returns (bytes32) {
         return keccak256(abi.encode(DOMAIN_TYPE, keccak256("Keelhaul"), keccak256("1"), chainId, salt));
+    }
+
+    /// @notice Applies the next change of a network's keys, which anyone may relay. None can be skipped or repeated.
+    /// A retired signer counts no more at once, since a contract cannot tell when a receipt was signed.
+    function follow(Keys storage keys, bytes32 domain, KeyChange calldata c) internal {
+        bytes32 action = keccak256(bytes(c.action));
+        bytes32 order = keccak256(abi.encode(ORDER_TYPE, action, c.nonce, ++keys.changes, c.account, c.amount, c.digest));
+        address signer = ECDSA.recoverCalldata(MessageHashUtils.toTypedDataHash(domain, order), c.signature);
+        if (signer != keys.operator) revert NotTheNextKeyChange();
+        if (action == keccak256("add signer")) keys.signers[c.account] = true;
+        else if (action == keccak256("retire signer")) keys.signers[c.account] = false;
+        else if (action == keccak256("set operator")) keys.operator = c.account;
+        else revert NotTheNextKeyChange();
     }
 
     /// @notice Reverts unless one of `signers` made the promise on the network with that domain separator.

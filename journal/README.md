@@ -58,6 +58,8 @@ A few terms recur:
 - [conservation.md](conservation.md): Chains join without ether and leave emptied, and a successor proves its ether or stops.
 - [cashbook.md](cashbook.md): No disk holds a payout without the ledger that made it, so a recovery never guesses.
 - [withdrawals.md](withdrawals.md): A user takes ether off a chain by a promised transfer, which three bounds keep a hostile chain from faking.
+- [operator-key.md](operator-key.md): The operator's key can be replaced, and signs typed data from a file, a remote signer or offline.
+- [open-promises.md](open-promises.md): Any sequencer lists a sender's open promises from its batches, with no index on a receipt's path.
 - [pages.md](pages.md): Members and chains store the cashbook before any payout, and the leader asks for snapshots that bound and heal it.
 - [money.md](money.md): Payouts go through a queue that headers count, fees are split evenly, and a surety stops farming.
 - [limits-at-the-call.md](limits-at-the-call.md): Clients fix a request's blocks and expiry when they are called.

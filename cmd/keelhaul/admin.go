@@ -25,6 +25,8 @@ type adminCmd struct {
 
 	FinishUpgrade finishUpgradeCmd `cmd:"" help:"Start the rules of the release that all nodes run. No node can go back afterwards."`
 
+	SetOperator setOperatorCmd `cmd:"" help:"Replace the operator's key, by one in a file, at a remote signer or offline."`
+
 	AddChain    addChainCmd    `cmd:"" help:"Add a rollup to the running network, and issue its node's certificate."`
 	SetChain    setChainCmd    `cmd:"" help:"Change a chain's gas limit or fee recipient."`
 	RemoveChain removeChainCmd `cmd:"" help:"Close a chain, wait until its promises are judged, and remove it."`
@@ -112,7 +114,11 @@ func (c *overrideCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if err != nil {
 		return err
 	}
-	leader, err := operator.Override(ctx, c.Without...)
+	members, err := (&settlementFlags{configFlags{Config: parent.configDir()}}).connect()
+	if err != nil {
+		return err
+	}
+	leader, err := operator.Override(ctx, members.signOverride, c.Without...)
 	if err == nil {
 		fmt.Printf("%s leads, in epoch %d. Each chain takes promises again once every block that may have been open is final.\n", leader.Name, leader.Epoch)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/ops/operatorkey"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/record"
@@ -78,7 +79,11 @@ func (c *addSignerCmd) Validate() error {
 	return nil
 }
 
-type retireSignerCmd addSignerCmd
+type retireSignerCmd struct {
+	operatorTxFlags
+	Address checkedAddress `arg:"" help:"The key's address."`
+	Stolen  bool           `help:"Take the key off the list at once, also if it is retired already. It then binds only for the deadlines that clients can have accepted."`
+}
 
 func (c *retireSignerCmd) Run(ctx context.Context) error {
 	s, err := c.connect()
@@ -92,7 +97,11 @@ func (c *retireSignerCmd) Run(ctx context.Context) error {
 		fmt.Printf("%s is not registered. It is noted as given up, so a successor will treat it as retired.\n", address)
 		return nil
 	}
-	return c.send(ctx, &record.OperatorTx{Kind: record.RetireSigner, Signer: common.Address(c.Address)})
+	tx := &record.OperatorTx{Kind: record.RetireSigner, Signer: common.Address(c.Address)}
+	if c.Stolen {
+		tx.Amount.SetUint64(record.StolenSigner)
+	}
+	return c.send(ctx, tx)
 }
 
 // settlementFlags are the flags of every command that calls the settlement members.
@@ -147,6 +156,10 @@ func (f *operatorTxFlags) send(ctx context.Context, tx *record.OperatorTx) error
 			fmt.Printf("From release 5 on, it also waits for block %d, until which old receipts can be claimed.\n", succession.ClaimsUntil)
 		}
 	case record.RetireSigner:
+		if !tx.Amount.IsZero() {
+			fmt.Println("The key is listed no more. What it has signed, or signs with a near deadline, can still be claimed in time.")
+			break
+		}
 		fmt.Printf("The key stays listed for %d settlement blocks. Receipts that it signs in that time still bind.\n",
 			rules.LookbackBlocks(s.Genesis))
 	}
@@ -165,6 +178,8 @@ func (s *settlementClient) showAfterTx(ctx context.Context) error {
 type settlementClient struct {
 	*config.Network
 	members *jsonrpc.HedgedCaller
+	// successor is set by the command that makes that key the operator's.
+	successor *operatorkey.Key
 }
 
 func (f *settlementFlags) connect() (*settlementClient, error) {
@@ -172,7 +187,7 @@ func (f *settlementFlags) connect() (*settlementClient, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &settlementClient{network, jsonrpc.NewHedgedCaller(3*time.Second, network.CallURLs(config.Settlement))}, nil
+	return &settlementClient{Network: network, members: jsonrpc.NewHedgedCaller(3*time.Second, network.CallURLs(config.Settlement))}, nil
 }
 
 func (s *settlementClient) call(ctx context.Context, result any, method string, params ...any) error {
@@ -195,20 +210,24 @@ func (s *settlementClient) sendNext(ctx context.Context, tx *record.OperatorTx) 
 	}
 	// Another command may have read the same nonce. The tag keeps this one from reporting that one's success.
 	tx.Nonce, tx.Tag = uint64(before.OperatorNonce), record.NewTag()
-	return s.sendSigned(ctx, tx)
+	return s.sendAfter(ctx, &before, tx)
 }
 
 // sendSigned is sendNext for a transaction that has its nonce.
 func (s *settlementClient) sendSigned(ctx context.Context, tx *record.OperatorTx) error {
-	key, err := s.SigningKey(config.OperatorName)
-	if err != nil {
-		return err
+	var before collateral
+	if err := s.call(ctx, &before, "keelhaul_collateral"); err != nil {
+		return promisedError{fmt.Errorf("%w\nThis run has sent nothing. An earlier one may have, so go on only with --nonce %d --tag %d", err, tx.Nonce, tx.Tag)}
 	}
-	if err := tx.Sign(s.Genesis.Hash(), key); err != nil {
+	return s.sendAfter(ctx, &before, tx)
+}
+
+func (s *settlementClient) sendAfter(ctx context.Context, before *collateral, tx *record.OperatorTx) error {
+	if err := s.sign(ctx, before, tx); err != nil {
 		return err
 	}
 	noteOperatorTx(s.Network, tx)
-	err = s.act(ctx, record.RulesOutOperatorTx, nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: tx}).Encode()))
+	err := s.act(ctx, record.RulesOutOperatorTx, nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: tx}).Encode()))
 	noteOutcome(s.Network, tx, err)
 	return err
 }
@@ -217,6 +236,9 @@ func (s *settlementClient) sendSigned(ctx context.Context, tx *record.OperatorTx
 type collateral struct {
 	Escrow, Reserved, Withdrawing, Bond, Burned, Debt hexutil.Big
 	OperatorNonce, SettlementBlock                    hexutil.Uint64
+	// Operator is zero from a member of release 5, and KeyChanges is nil before release 6.
+	Operator   common.Address
+	KeyChanges *hexutil.Uint64
 }
 
 // show prints the collateral and the signers.
@@ -225,7 +247,7 @@ func (s *settlementClient) show(ctx context.Context) error {
 	var signers []common.Address
 	var balance hexutil.Big
 	err := errors.Join(s.call(ctx, &c, "keelhaul_collateral"), s.call(ctx, &signers, "keelhaul_getSigners"),
-		s.call(ctx, &balance, "keelhaul_getBalance", s.Genesis.Operator))
+		s.call(ctx, &balance, "keelhaul_getBalance", s.operatorOf(&c)))
 	if err != nil {
 		return err
 	}
@@ -253,6 +275,7 @@ func (s *settlementClient) show(ctx context.Context) error {
 			printAmount("to refund on "+chain.Name, chain.Stray)
 		}
 	}
+	fmt.Printf("%-15s %s\n", "operator", s.operatorOf(&c))
 	for _, signer := range signers {
 		fmt.Printf("%-15s %s\n", "signer", signer)
 	}

@@ -179,10 +179,7 @@ func (c *depositCmd) signTransfer(ctx context.Context, s *settlementClient, purp
 	if err != nil {
 		return nil, err
 	}
-	key, err := s.SigningKey(config.OperatorName)
-	if c.Key != nil {
-		key, err = parsePrivateKey(*c.Key)
-	}
+	key, err := c.payersKey(ctx, s)
 	chains := slices.DeleteFunc(slices.Clone(gateways.Network().Chains), func(chain client.Chain) bool { return chain.Name == c.Surety })
 	if err == nil && c.From != "" {
 		chains = make([]client.Chain, 1)
@@ -202,6 +199,19 @@ func (c *depositCmd) signTransfer(ctx context.Context, s *settlementClient, purp
 	}
 	return nil, fmt.Errorf("a deposit comes out of a balance on a chain, which --key and --from can name, but:\n%w",
 		errors.Join(problems...))
+}
+
+func (c *depositCmd) payersKey(ctx context.Context, s *settlementClient) (*ecdsa.PrivateKey, error) {
+	if c.Key != nil {
+		return parsePrivateKey(*c.Key)
+	}
+	key, err := s.operatorKey(ctx)
+	if err != nil {
+		return nil, err
+	} else if key.File == nil {
+		return nil, errors.New("the operator's key is in no file, and signs no transaction of a chain; name the payer with --key")
+	}
+	return key.File, nil
 }
 
 // transferToVault signs a payment to the deposit vault, unless the key's balance is too low.
@@ -323,24 +333,26 @@ func trustingGateways(ctx context.Context, network *config.Network) context.Cont
 }
 
 type operatorPayoutCmd struct {
-	configFlags
+	settlementFlags
 	gatewayFlags
 	payoutFlags
 }
 
 func (c *operatorPayoutCmd) Run(ctx context.Context) error {
-	network, err := c.load()
+	s, err := c.connect()
 	if err != nil {
 		return err
 	}
-	key, err := network.SigningKey(config.OperatorName)
-	if err != nil {
-		return err
-	}
-	ctx = trustingGateways(ctx, network)
-	gateways, err := client.Dial(ctx, c.gatewaysOf(network)...)
+	key, err := s.operatorKey(ctx)
 	if err != nil {
 		return c.unlessRepeated(err)
 	}
-	return c.payOut(ctx, gateways, key)
+	ctx = trustingGateways(ctx, s.Network)
+	gateways, err := client.Dial(ctx, c.gatewaysOf(s.Network)...)
+	if err != nil {
+		return c.unlessRepeated(err)
+	}
+	return c.payOutBy(ctx, gateways, func(options client.PayoutOptions) (client.Payout, error) {
+		return gateways.PayoutOf(ctx, key.Address, key.SignPayout, options)
+	})
 }

@@ -51,7 +51,7 @@ func newExit(t *testing.T, now exitStatus) *chainExit {
 	rulestest.Must(t, err)
 	members := jsonrpc.NewHedgedCaller(time.Minute, func() []string { return []string{server.URL} })
 	return &chainExit{
-		settlementClient: &settlementClient{&config.Network{Genesis: g}, members},
+		settlementClient: &settlementClient{Network: &config.Network{Genesis: g}, members: members},
 		name:             now.Name, gateways: []string{server.URL}, follower: &outsider.Follower{Mirror: mirror},
 	}
 }
@@ -156,7 +156,7 @@ func TestAnInterruptedRemovalCanBeFinished(t *testing.T) {
 	rulestest.Must(t, os.Mkdir(filepath.Join(network.Dir, "keys"), 0o700))
 	rulestest.Must(t, crypto.SaveECDSA(filepath.Join(network.Dir, "keys", "operator.signer"), rulestest.OperatorKey))
 	members := jsonrpc.NewHedgedCaller(time.Minute, func() []string { return []string{server.URL} })
-	rulestest.Must(t, (&chainExit{settlementClient: &settlementClient{network, members}, name: terms.Name}).finish(t.Context()))
+	rulestest.Must(t, (&chainExit{settlementClient: &settlementClient{Network: network, members: members}, name: terms.Name}).finish(t.Context()))
 	if game.EndBlock(); !game.Rules().Chains[0].HasLeft() {
 		t.Error("the record has refused the command's last transaction")
 	}

@@ -5,8 +5,10 @@ import (
 )
 
 type keyCmd struct {
-	Signer signerKeyCmd `cmd:"" help:"Give a sequencer a new signing key. The key is encrypted if KEELHAUL_PASSWORD or KEELHAUL_PASSWORD_FILE is set."`
-	API    apiKeyCmd    `cmd:"" help:"Add, list and revoke API keys, with no restart."`
+	Signer   signerKeyCmd   `cmd:"" help:"Give a sequencer a new signing key. The key is encrypted if KEELHAUL_PASSWORD or KEELHAUL_PASSWORD_FILE is set."`
+	Operator operatorKeyCmd `cmd:"" help:"Make a key that keelhaul admin set-operator can make the operator's. It is encrypted as a sequencer's is."`
+	Sign     signCmd        `cmd:"" help:"Sign the typed data on the standard input with an operator's key that stays offline."`
+	API      apiKeyCmd      `cmd:"" help:"Add, list and revoke API keys, with no restart."`
 
 	Certificate certificateCmd `cmd:"" help:"Renew the certificates with which nodes know each other."`
 	Revoke      revokeCmd      `cmd:"" help:"Revoke the certificates from before the last renewal. With no name, revoke the earlier authorities too."`

@@ -44,7 +44,7 @@ type cli struct {
 
 	Init       initCmd    `cmd:"" group:"Run it on any hosts" help:"Create the configuration and keys of a network."`
 	Pack       packCmd    `cmd:"" group:"Run it on any hosts" help:"Write the tar file that installs one host's nodes, with their keys and no others."`
-	Key        keyCmd     `cmd:"" group:"Run it on any hosts" help:"Create a new signing key for a sequencer, or an API key."`
+	Key        keyCmd     `cmd:"" group:"Run it on any hosts" help:"Create a new signing key for a sequencer or the operator, or an API key."`
 	Gateway    nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a gateway, which serves clients."`
 	Sequencer  nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a replica of the sequencer, which makes the promises."`
 	Chain      nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a rollup chain."`

@@ -41,6 +41,8 @@ func noteOutcome(network *config.Network, tx *record.OperatorTx, err error) {
 	switch hash := crypto.Keccak256Hash(tx.Funding); {
 	case err == nil && len(tx.Funding) > 0 && tx.Tag != 0:
 		note(network, func(n *config.Notes) { n.Deposits[hash], n.DepositTags[hash] = tx.Nonce, []uint64{tx.Tag} })
+	case (err == nil || jsonrpc.Inconclusive(err)) && tx.Kind == record.SetOperator:
+		note(network, func(n *config.Notes) { n.Operator = tx.Signer })
 	case err == nil || jsonrpc.Inconclusive(err):
 	case len(tx.Funding) > 0:
 		note(network, func(n *config.Notes) { n.DepositTags[hash] = withoutLast(n.DepositTags[hash], tx.Tag) })

@@ -52,11 +52,15 @@ type payoutFlags struct {
 }
 
 func (f *payoutFlags) payOut(ctx context.Context, gateways *client.Client, key *ecdsa.PrivateKey) error {
+	return f.payOutBy(ctx, gateways, func(options client.PayoutOptions) (client.Payout, error) { return gateways.Payout(ctx, key, options) })
+}
+
+func (f *payoutFlags) payOutBy(ctx context.Context, gateways *client.Client, send func(client.PayoutOptions) (client.Payout, error)) error {
 	options := client.PayoutOptions{Chain: spellingIn(gateways.Network(), f.Chain), To: (*common.Address)(f.To), Nonce: f.Nonce, Tag: f.Tag}
 	if !f.Amount.wei.IsZero() {
 		options.Amount = f.Amount.wei.ToBig()
 	}
-	p, err := gateways.Payout(ctx, key, options)
+	p, err := send(options)
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		if isRecorded := !p.Time.IsZero(); isRecorded {
 			return promisedError{err}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -85,6 +86,7 @@ type planFlags struct {
 	End             uint64           `placeholder:"BLOCK" help:"If the anchors are lost, vouch that no later settlement block was ever final. If one was, the record forks and the bond can be slashed."`
 	Fund            *etherAmount     `placeholder:"ETHER" help:"The most that a successor pays for claims of old receipts (default: no limit for the keys in use, and the escrow and the bond for all others)."`
 	Stolen          []checkedAddress `placeholder:"ADDRESS" help:"Signing keys that were stolen. --fund then does not limit the other keys that were in use."`
+	Operator        *checkedAddress  `placeholder:"ADDRESS" help:"With --successor, its operator, if the last one's key is lost or a thief has replaced it."`
 	ClaimFor        time.Duration    `default:"168h" help:"For how long a successor takes such claims. No collateral can be withdrawn meanwhile."`
 }
 
@@ -98,6 +100,11 @@ func (f *planFlags) plan(ctx context.Context, survey *recovery.Survey, inPlace b
 	choices := recovery.Choices{
 		Successor: f.Successor, LoseChainBlocks: f.LoseChainBlocks, TrustPages: f.TrustPages, IgnorePages: f.IgnorePages,
 		End: f.End, ClaimFor: f.ClaimFor, InPlace: inPlace, Now: time.Now(), Random: rand.Reader,
+	}
+	if f.Operator != nil {
+		if choices.Operator = common.Address(*f.Operator); !f.Successor || payments.IsReserved(choices.Operator) {
+			return nil, errors.New("--operator needs --successor, and an address that can have a key")
+		}
 	}
 	if f.Fund != nil {
 		choices.Fund = &f.Fund.wei

@@ -19,7 +19,7 @@ contract Bridge {
     bytes32 private immutable domain;
     uint64 private immutable depositChainId;
     address private immutable vault;
-    mapping(address => bool) private signers; // A real bridge would let its owner update this when keys rotate.
+    mapping(address => bool) private signers; // Keelhaul.follow can keep this current when keys rotate.
     mapping(bytes32 txHash => uint256 amount) public deposits;
 
     error NotRelayer();

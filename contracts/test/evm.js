@@ -9,7 +9,7 @@ import { foundry } from 'viem/chains'
 import { compile } from './compile.js'
 
 const require = createRequire(import.meta.url)
-const artifacts = compile('../examples/Bridge.sol', './Meter.sol')
+const artifacts = compile('../examples/Bridge.sol', './Meter.sol', './Follower.sol')
 export const evm = await startAnvil()
 
 async function startAnvil() {

@@ -56,7 +56,7 @@ var methodsByParams = map[string]string{
 	hash: `eth_getBlockTransactionCountByHash eth_getHeaderByHash eth_getUncleCountByBlockHash eth_getRawTransactionByHash
 		eth_getTransactionByHash eth_getTransactionReceipt keelhaul_findPromise keelhaul_getLegBlock
 		keelhaul_getReceipt keelhaul_getTransactionStatus keelhaul_isLatestPayment`,
-	`"0x1"`: `eth_getFilterChanges eth_getFilterLogs eth_uninstallFilter eth_unsubscribe keelhaul_unsubscribe
+	`"0x1"`: `keelhaul_getKeyChanges eth_getFilterChanges eth_getFilterLogs eth_uninstallFilter eth_unsubscribe keelhaul_unsubscribe
 		keelhaul_getFinalBlock keelhaul_getPromiseLog keelhaul_getVerdict keelhaul_getVerdicts keelhaul_hasReached keelhaul_isIndexedFrom`,
 	`{}`: `eth_sendBundle keelhaul_claim keelhaul_mergeFilter keelhaul_payout keelhaul_promise keelhaul_quote
 		keelhaul_getExcerpt keelhaul_readFilter keelhaul_reportConflict keelhaul_reportSplit`,

@@ -108,6 +108,7 @@ while (notifications.at(-1).status !== 'broken') await receive()
 await call('keelhaul_getVerdicts', notifications.at(-1).settlementBlock)
 await call('keelhaul_getSettlementBlock', notifications.at(-1).settlementBlock, { list: 'actions' })
 await call('keelhaul_getStatement', { beneficiary: account.address, sinceMs: '0x1' })
+await call('keelhaul_getKeyChanges', '0x0')
 await call('keelhaul_getOpenPromises', { sender: account.address, cursor: { from: '0x1', end: '0x2' } })
 await call('keelhaul_getSettlementBlock', 'latest')
 

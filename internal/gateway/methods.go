@@ -40,7 +40,7 @@ func (g *gateway) server() *jsonrpc.Server {
 		},
 	}
 	oracles.mountReads(methods, "keelhaul_getVerdict", "keelhaul_getVerdicts", "keelhaul_getBalance",
-		"keelhaul_collateral", "keelhaul_getFinalBlock")
+		"keelhaul_collateral", "keelhaul_getFinalBlock", "keelhaul_getKeyChanges")
 	settlement.mountReads(methods, "keelhaul_getSettlementBlock")
 	settlement.mountActions(methods, "keelhaul_claim", "keelhaul_reportConflict", "keelhaul_reportSplit")
 	mountPayouts(methods, oracles, settlement)

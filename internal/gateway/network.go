@@ -204,7 +204,8 @@ func networkMethod(
 		if err != nil {
 			return nil, err
 		}
-		chains, removedChains := describeChains(present(ctx))
+		rules := present(ctx)
+		chains, removedChains := describeChains(rules)
 		gateways := []string{}
 		if network.Tuning.ListGateways {
 			gateways = network.URLs(config.Gateway)()
@@ -217,7 +218,7 @@ func networkMethod(
 			"graceBlocks": hexutil.Uint64(genesis.GraceBlocks), "claimWindow": hexutil.Uint64(genesis.ClaimWindow),
 			"settlementBlockMs": hexutil.Uint64(genesis.SettlementBlockMs), "settlement": listed.head,
 			"listedAt": listed.listedAt, "predecessors": predecessors, "oldClaimsUntil": oldClaimsUntil,
-			"apiKeyId": ratelimit.Of(ctx).KeyID(),
+			"apiKeyId": ratelimit.Of(ctx).KeyID(), "operator": rules.CurrentOperator(),
 		}, nil
 	}
 }

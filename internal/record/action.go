@@ -46,6 +46,9 @@ type Action struct {
 
 // NeedsRelease6 reports whether the action has a part that earlier releases cannot decode, and so skip.
 func (a *Action) NeedsRelease6() bool {
+	if tx := a.OperatorTx; tx != nil {
+		return tx.IsOrder() || tx.KeyChange != 0 || len(tx.Accepted) > 0 || tx.Kind == SetOperator
+	}
 	return a.Excerpts != nil || (a.Split != nil && a.Split.Replacement != nil)
 }
 
@@ -111,6 +114,8 @@ const (
 	ReturnBalances
 	// Refund takes an amount, its owner as the Signer, and ChainTerms with only a name. See transit.Chain.Stray.
 	Refund
+	// SetOperator takes the new operator as the Signer, and Accepted.
+	SetOperator
 )
 
 // IsDeposit reports whether operator transactions of a kind bring ether into the ledger.
@@ -126,7 +131,7 @@ type OperatorTx struct {
 	Nonce     uint64
 	Amount    uint256.Int
 	Signer    common.Address
-	Signature [65]byte // of Digest: r ‖ s ‖ v, with low s, and v 0 or 1
+	Signature [65]byte // of Digest: r ‖ s ‖ v, with low s, and v 0 or 1; or of Order
 	// Tag tells apart two commands that chose the same nonce for equal transactions, of which only one takes effect.
 	// Each command draws its own. A transaction without a tag counts as done if an equal one is, whatever its tag.
 	Tag   uint64      `rlp:"optional"`
@@ -135,6 +140,9 @@ type OperatorTx struct {
 	Funding []byte `rlp:"optional"`
 	// Balances has the next balances of a closed chain, as evm.Credits. See transit.Exit.
 	Balances string `rlp:"optional"`
+	// KeyChange is that of Order, and Accepted the new operator's signature of Acceptance.
+	KeyChange uint64 `rlp:"optional"`
+	Accepted  []byte `rlp:"optional"`
 }
 
 // Purpose returns what a deposit is for.

@@ -38,6 +38,8 @@ type Choices struct {
 	// it. See setFund.
 	Fund   *uint256.Int
 	Stolen []common.Address
+	// Operator, unless it is zero, becomes a successor's operator.
+	Operator common.Address
 	// ClaimFor is for how long a successor takes such claims.
 	ClaimFor time.Duration
 	// InPlace says that the result is to replace the directories from which the nodes run.

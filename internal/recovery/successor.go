@@ -180,6 +180,7 @@ func (p *Plan) makeGenesis(bequest *record.Inheritance, signers []genesis.OldSig
 
 	g := p.refound()
 	g.Succession = succession
+	p.setOperator(g)
 	if g.Release = genesis.LatestRelease; g.Release > p.record.state.Release() { // No earlier one could read the inheritance.
 		p.term("begins under release %d, which every node must run", g.Release)
 	}

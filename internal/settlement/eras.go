@@ -103,7 +103,7 @@ func (m *Member) isWellFormed(request *protocol.EraRequest) bool {
 	if order != nil && (order.Replaces > request.Reached || max(len(order.Founders), len(order.Voters)) > len(m.sequencers)) {
 		return false
 	}
-	if order != nil && !order.IsFromOperator(m.genesis) {
+	if order != nil && !order.IsFromOperator(m.machine.genesis) {
 		return false
 	}
 	held := &request.Held

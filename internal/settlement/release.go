@@ -1,6 +1,8 @@
 package settlement
 
 import (
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -25,7 +27,12 @@ func (s *state) noteVersion(version uint8) {
 	}
 }
 
-// isTooNew reports whether a header lists withdrawals while some member may still run release 5, which finds it malformed.
+// isTooNew reports whether a header's payments name an operator that this member does not know, or have any field of release 6
+// while some member may still run release 5, which finds that malformed.
 func (m *Member) isTooNew(h *protocol.Header) bool {
-	return payments.Decode(h.Payments).Withdrawals != nil && m.machine.writer.SettlementStatus().Release < genesis.Release6
+	paid := payments.Decode(h.Payments)
+	if paid.Operator != (common.Address{}) && !m.machine.genesis.EverOperated(paid.Operator) {
+		return true
+	}
+	return paid.Withdrawals != nil && m.machine.writer.SettlementStatus().Release < genesis.Release6
 }

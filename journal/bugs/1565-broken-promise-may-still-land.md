@@ -21,5 +21,8 @@
 - **Later:** With `{exact: true}`, the stage is `broken` only if every leg has missed, and otherwise `paid`. Both clients and
   `keelhaul lookup` report that. The form without the option keeps its values, since the API's shapes are fixed. To be sure that
   a leg never lands, its sender uses its nonce. See [replacing-by-nonce.md](../replacing-by-nonce.md).
+- **Weighed:** The plain look-up could say `paid` only once every leg has landed. But it would say `broken` before that, and again while
+  the chain is silent, so its stage would go back (G54). Only the stages of `exact` avoid that. Release 5 documents `broken` for those cases, so
+  making them the default would leave its programs waiting for ever. It needs a release that may break the API.
 - **Still open:** The leg still lands, and the attempt names fixes that were not built. For the look-up without the option,
   `TestAPlainLookUpDoesNotCallAPromiseBrokenWhoseLegHasLanded` is expected to fail.

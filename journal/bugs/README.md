@@ -753,7 +753,7 @@ The command removes the last three from a bug that is no longer open.
 | 1517 | [Anyone with ether can fill the account tables](1517-anyone-with-ether-can-fill-the-account-tables.md) | partly fixed |
 | 1518 | [A hostile chain can take penalties, and fill the sequencers' tables](1518-hostile-chain-takes-penalties.md) | partly fixed |
 | 1520 | [One hostile sequencer could order an override, and use up the eras](1520-one-sequencer-orders-overrides.md) | partly fixed |
-| 1521 | [A stolen key does harm after its retirement, and the operator's cannot be changed](1521-stolen-key-binds-after-its-retirement.md) | open |
+| 1521 | [A stolen key does harm after its retirement, and the operator's cannot be changed](1521-stolen-key-binds-after-its-retirement.md) | partly fixed |
 | 1522 | [Only gateways can serve TLS](1522-only-gateways-can-serve-tls.md) | fixed |
 | 1523 | [An override breaks the promises whose legs it drops](1523-an-override-breaks-the-promises-whose-legs-it.md) | limit |
 | 1524 | [A geth that loses its disk closes its chain for long](1524-a-geth-that-loses-its-disk-closes-its.md) | fixed |

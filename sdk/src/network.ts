@@ -28,6 +28,8 @@ type RetiredSigner = { address: Address; lastDeadline: bigint }
 /** The rules that receipts are checked against. Amounts are in wei. */
 export type Network = {
   domain: Domain
+  /** The key that changes the signers and moves the collateral. */
+  operator?: Address
   signers: Address[]
   /** The keys that were retired. A receipt of one stays valid if its deadline is at most `lastDeadline`. */
   retiredSigners?: RetiredSigner[]
@@ -78,6 +80,7 @@ export function parseNetwork(n: Wire<Network>): Network {
     throw new TypeError('the network has no settlementBlockMs, or a chain with the ID 0')
   return {
     domain: parseDomain(n.domain),
+    ...(n.operator && { operator: n.operator }),
     signers: n.signers,
     retiredSigners: (n.retiredSigners ?? []).map(parseRetiredSigner),
     predecessors: (n.predecessors ?? []).map(({ domain, signers, endMs }) => ({

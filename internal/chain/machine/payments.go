@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,7 +23,8 @@ func (s *State) nextPayments(b *Block) genesis.EncodedPayments {
 	if !s.paysIn(b.Header.Number) {
 		return ""
 	}
-	return s.paymentsWith(b, s.booked(s.payoutsDueIn(b.Header.Number)))
+	operator := cmp.Or(s.latestRules, s.genesis).LaterOperatorAt(s.genesis.SealMs(s.chain, b.Header.Number))
+	return s.paymentsWith(b, s.booked(s.payoutsDueIn(b.Header.Number)), operator)
 }
 
 // paysIn reports whether the chain's payments have begun by an unsealed block.
@@ -83,8 +85,8 @@ func (s *State) hasMissedPayouts() bool {
 
 func (s *State) lastPayments() *payments.Payments { return payments.Decode(s.Head().Header.Payments) }
 
-// paymentsWith returns the Payments of b if it has these payouts.
-func (s *State) paymentsWith(b *Block, payouts []promise.Payout) genesis.EncodedPayments {
+// paymentsWith returns the Payments of b if it has these payouts, and that Operator.
+func (s *State) paymentsWith(b *Block, payouts []promise.Payout, operator common.Address) genesis.EncodedPayments {
 	last := s.lastPayments()
 	var fees uint256.Int
 	if s.Rules().IsEVM() { // Only the execution tells the block's own fees, so it shares those of the blocks before.
@@ -97,7 +99,7 @@ func (s *State) paymentsWith(b *Block, payouts []promise.Payout) genesis.Encoded
 		}
 	}
 	next := last.Next(s.Rules(), fees, payouts)
-	next.Withdrawals = b.withdrawals
+	next.Withdrawals, next.Operator = b.withdrawals, operator
 	return next.Encode()
 }
 

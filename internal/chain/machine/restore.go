@@ -141,7 +141,8 @@ func (s *State) replayedBlock(seal *blockstore.Record, execute bool) *Block {
 	b.Header.GasLimit, b.Header.FeeRecipient, b.Header.DelayMs = h.GasLimit, h.FeeRecipient, h.DelayMs
 	b.Header.Payments = h.Payments
 	if execute && h.Payments != "" { // The fees and the sums must follow from the state.
-		b.Header.Payments = s.paymentsWith(b, payments.Decode(h.Payments).Payouts)
+		stored := payments.Decode(h.Payments)
+		b.Header.Payments = s.paymentsWith(b, stored.Payouts, stored.Operator)
 	}
 	var result *engine.Execution
 	if s.Rules().IsEVM() {

@@ -89,7 +89,7 @@ func (g *Genesis) OpenChain(name string) (int, error) {
 
 // next returns a copy of g with the next version, whose list of chains the caller may change.
 func (g *Genesis) next() *Genesis {
-	return g.With(&Registry{g.RegistryVersion + 1, slices.Clone(g.Chains)})
+	return g.With(&Registry{Version: g.RegistryVersion + 1, Chains: slices.Clone(g.Chains)})
 }
 
 // Refounded returns the genesis of a new network that has g's present chains. A chain that was leaving has left there.

@@ -46,8 +46,9 @@ type Genesis struct {
 	SlotMs int64 `json:"slotMs"`
 	// SettlementBlockMs is the time between two settlement blocks.
 	SettlementBlockMs int64 `json:"settlementBlockMs"`
-	// Operator is the address that signs deposits, withdrawals and changes of signer.
-	Operator common.Address `json:"operator"`
+	// Operator is the address that signed the first operator transactions. Operators has the later ones; see CurrentOperator.
+	Operator  common.Address   `json:"operator"`
+	Operators []OperatorChange `json:"operators,omitempty"`
 	// Signers are the addresses whose receipts bind the operator at the start.
 	Signers []common.Address `json:"signers"`
 	// Escrow is the initial collateral from which penalties are paid.

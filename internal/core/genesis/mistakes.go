@@ -39,7 +39,7 @@ func (g *Genesis) Mistakes() error {
 	p.require(!fundsNobody, "remove the zero address from alloc: nobody has its key")
 	if len(g.Chains) == 1 && g.Release >= Release4 && !g.HasFreeEther() {
 		recipient := g.Chains[0].FeeRecipient
-		p.require(recipient == common.Address{} || recipient == g.Operator,
+		p.require(recipient == common.Address{} || g.EverOperated(recipient),
 			"remove the only chain's feeRecipient, or list a second chain from which its surety can be paid")
 	}
 	for i := range g.Chains {

@@ -14,6 +14,8 @@ type Registry struct {
 	// Version counts the changes since the genesis, whose list has version 0.
 	Version uint64  `json:"version" pb:"1"`
 	Chains  []Chain `json:"chains" pb:"2"`
+	// Operators is that of Genesis.
+	Operators []OperatorChange `json:"operators,omitempty" pb:"670"`
 }
 
 // EncodeRLP stores a Registry as JSON, so that a chain can gain parameters.
@@ -32,7 +34,7 @@ func (r *Registry) DecodeRLP(in *rlp.Stream) error {
 }
 
 // Registry returns the chains of g.
-func (g *Genesis) Registry() *Registry { return &Registry{g.RegistryVersion, g.Chains} }
+func (g *Genesis) Registry() *Registry { return &Registry{g.RegistryVersion, g.Chains, g.Operators} }
 
 // With returns the rules of the same network, with the chains of r. It returns g itself unless r is newer than g's own
 // list. r may be nil.
@@ -42,6 +44,9 @@ func (g *Genesis) With(r *Registry) *Genesis {
 	}
 	next := *g
 	next.founding, next.RegistryVersion, next.Chains = g.Founding(), r.Version, r.Chains
+	if len(r.Operators) > len(g.Operators) {
+		next.Operators = r.Operators
+	}
 	return &next
 }
 

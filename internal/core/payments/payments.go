@@ -4,6 +4,7 @@
 package payments
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -70,6 +71,8 @@ type Payments struct {
 	// Withdrawals has the block's signed transactions of which IsWithdrawal holds. An EVM chain lists none, since the record has
 	// all of its transactions.
 	Withdrawals [][]byte `rlp:"optional"`
+	// Operator, unless it is zero, gets the operator's share in place of the genesis' Operator.
+	Operator common.Address `rlp:"optional"`
 }
 
 // Next returns the payments of the block after p's, which shares as much of fees as the chain can pay exactly.
@@ -159,6 +162,6 @@ func (p *Payments) Credits(feeRecipient, operator common.Address) (credits evm.C
 		recipientShare.Rsh(&p.Fees, 1)
 	}
 	add(feeRecipient, &recipientShare)
-	add(operator, new(uint256.Int).Sub(&p.Fees, &recipientShare))
+	add(cmp.Or(p.Operator, operator), new(uint256.Int).Sub(&p.Fees, &recipientShare))
 	return credits
 }

@@ -3,10 +3,12 @@ package protocol
 import (
 	"crypto/ecdsa"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func (o *OverrideOrder) digest(g *genesis.Genesis) []byte {
@@ -20,8 +22,16 @@ func (o *OverrideOrder) Sign(g *genesis.Genesis, operator *ecdsa.PrivateKey) (er
 	return err
 }
 
-// IsFromOperator reports whether the network's operator has signed the order.
+// AsOrder returns the typed data that a key which is in no file signs for the order.
+func (o *OverrideOrder) AsOrder(g *genesis.Genesis) *promise.OperatorOrder {
+	return &promise.OperatorOrder{Action: "override the sequencers' log", Digest: common.Hash(o.digest(g))}
+}
+
+// IsFromOperator reports whether the network's operator has signed the order, by Sign or AsOrder.
 func (o *OverrideOrder) IsFromOperator(g *genesis.Genesis) bool {
+	if o.AsOrder(g).IsSignedBy(g.Domain(), o.Signature, g.CurrentOperator()) {
+		return true
+	}
 	key, err := crypto.SigToPub(o.digest(g), o.Signature)
-	return err == nil && crypto.PubkeyToAddress(*key) == g.Operator
+	return err == nil && crypto.PubkeyToAddress(*key) == g.CurrentOperator()
 }

@@ -27,6 +27,8 @@ type Notes struct {
 	Retired []common.Address `json:"retired,omitempty"`
 	// Discarded has each key that was given up while it was not registered.
 	Discarded []common.Address `json:"discarded,omitempty"`
+	// Operator is the last key that was ordered to become the operator's.
+	Operator common.Address `json:"operator,omitzero"`
 	// Release is the latest whose start was ordered.
 	Release genesis.Release `json:"release,omitempty"`
 	// Pauses has the last ordered pause, or confirmed resumption, of each chain, by its name.

@@ -56,10 +56,18 @@ func newSigner(password string) (common.Address, []byte) {
 
 // SigningKey returns the secp256k1 key of a sequencer or of the operator.
 func (n *Network) SigningKey(name string) (*ecdsa.PrivateKey, error) {
-	path := filepath.Join(n.Dir, keyFile(name, "signer"))
+	key, err := ReadKeyFile(filepath.Join(n.Dir, keyFile(name, "signer")))
+	if _, isUnreadable := errors.AsType[*fs.PathError](err); isUnreadable {
+		return nil, fmt.Errorf("%s's signing key: %w; copy it from where keelhaul init ran", name, err)
+	}
+	return key, err
+}
+
+// ReadKeyFile returns the signing key in a file.
+func ReadKeyFile(path string) (*ecdsa.PrivateKey, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("%s's signing key: %w; copy it from where keelhaul init ran", name, err)
+		return nil, err
 	}
 	password, err := readPassword()
 	if err != nil {

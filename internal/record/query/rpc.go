@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/record"
@@ -37,6 +38,7 @@ func (q *Service) Methods() jsonrpc.Methods {
 		"keelhaul_getExcerpt":         q.getExcerpt,
 		"keelhaul_getChains":          q.getChains,
 		"keelhaul_getFinalBlock":      q.getFinalBlock,
+		"keelhaul_getKeyChanges":      q.getKeyChanges,
 		"keelhaul_getSigners":         q.getSigners,
 		"keelhaul_getRetiredSigners":  q.getRetiredSigners,
 		"keelhaul_getSettlementBlock": q.getSettlementBlock,
@@ -131,7 +133,8 @@ func (q *Service) collateral(ctx context.Context, p jsonrpc.Params) (any, error)
 	}
 	return q.answerIfCurrent(ctx, func(s *rules.State) (any, error) {
 		l := s.Ledger
-		return object{
+		result := object{
+			"operator":        s.Rules().CurrentOperator(),
 			"escrow":          wei(l.Escrow),
 			"reserved":        wei(l.Reserved),
 			"bond":            wei(l.Bond),
@@ -142,7 +145,11 @@ func (q *Service) collateral(ctx context.Context, p jsonrpc.Params) (any, error)
 			"operatorNonce":   quantity(s.Nonce()),
 			"settlementBlock": quantity(s.Height),
 			"settlementHash":  s.Hash,
-		}, nil
+		}
+		if s.Release() >= genesis.Release6 {
+			result["keyChanges"] = quantity(len(s.KeyChanges()))
+		}
+		return result, nil
 	})
 }
 

@@ -42,7 +42,7 @@ func (s *State) Check(a *record.Action, history History) (done bool, err error) 
 // that signed the action's receipts.
 func (e *evidence) check(a *record.Action) (by issuer, done bool, err error) {
 	switch {
-	case a.NeedsRelease6() && e.Tree == nil:
+	case e.isTooNew(a):
 		err = errNeedsRelease6
 	case a.Claim != nil:
 		by, _, done, err = e.checkAnyClaim(a)
@@ -166,9 +166,9 @@ func (s *State) pairID(by issuer, conflict *record.Conflict) common.Hash {
 // checkOperatorTx is check for an operator transaction, by the table of step 3.
 func (s *State) checkOperatorTx(tx *record.OperatorTx) (done bool, err error) {
 	switch {
-	case !tx.SignedBy(s.Genesis, s.genesis.Operator):
+	case !s.isAuthorized(tx):
 		return false, refusal.BadSignature.Because("an operator transaction is signed by the operator, %s",
-			s.genesis.Operator)
+			s.genesis.CurrentOperator())
 	case tx.Nonce > s.Nonce():
 		return false, refusal.Malformed.Because("the next operator transaction has nonce %d, not %d",
 			s.Nonce(), tx.Nonce)
@@ -195,6 +195,8 @@ func (s *State) checkOperatorTx(tx *record.OperatorTx) (done bool, err error) {
 		err = s.checkChainTx(tx)
 	case tx.Kind == record.StartRelease:
 		err = s.checkStartRelease(tx)
+	case tx.Kind == record.SetOperator:
+		err = s.checkSetOperator(tx)
 	case tx.Kind > record.StartRelease:
 		err = refusal.Malformed.Because("there is no operator transaction of kind %d", tx.Kind)
 	case takesAmount && !amountInRange:
@@ -203,10 +205,12 @@ func (s *State) checkOperatorTx(tx *record.OperatorTx) (done bool, err error) {
 		err = refusal.Malformed.Because("at most %s wei can be withdrawn", backing.Dec())
 	case tx.Kind == record.AddSigner && (i >= 0 || s.wasOldSigner(tx.Signer)):
 		err = refusal.Malformed.Because("%s is or was a signer; make a new key", tx.Signer)
-	case tx.Kind == record.RetireSigner && !isActiveSigner:
+	case tx.Kind == record.AddSigner && s.Release() >= genesis.Release6 && s.genesis.EverOperated(tx.Signer):
+		err = refusal.Malformed.Because("%s is or was the operator; make a new key", tx.Signer)
+	case tx.Kind == record.RetireSigner && !isActiveSigner && (i < 0 || !s.namesStolenSigner(tx)):
 		err = refusal.Malformed.Because("%s is not an active signer", tx.Signer)
 	}
-	return false, cmp.Or(err, s.checkFunding(tx))
+	return false, cmp.Or(err, s.checkFunding(tx), s.checkKeyFields(tx))
 }
 
 // signerIndex returns the index in Signers of an active or retired signer, or -1.
@@ -243,7 +247,7 @@ func (s *State) RetiredSigners(yield func(address common.Address, lastDeadline u
 func (a *blockApplier) applyAction(encoded []byte) {
 	action, err := record.DecodeAction(encoded)
 	switch {
-	case err != nil || (action.NeedsRelease6() && a.Tree == nil):
+	case err != nil || a.isTooNew(action):
 		return
 	case action.Split != nil:
 		a.applySplit(action)
@@ -326,6 +330,8 @@ func (a *blockApplier) applyOperatorTx(tx *record.OperatorTx) {
 	case record.AddSigner:
 		a.Signers = append(a.Signers, signer{tx.Signer, active})
 	case record.RetireSigner:
-		a.Signers[a.signerIndex(tx.Signer)].LastDeadline = a.Height + a.lookback + retiredKeyLead(a.genesis)
+		a.retireSigner(tx)
+	case record.SetOperator:
+		a.setOperator(tx)
 	}
 }

@@ -20,8 +20,13 @@ type LackOfExcerpts struct {
 func (e *LackOfExcerpts) Error() string { return e.Refusal.Error() }
 func (e *LackOfExcerpts) Unwrap() error { return e.Refusal }
 
-var errNeedsRelease6 = refusal.Malformed.Because("excerpts and replacements count from release 6 on, which keelhaul admin " +
-	"finish-upgrade starts")
+var errNeedsRelease6 = refusal.Malformed.Because("excerpts, replacements, typed data and changes of the operator count from " +
+	"release 6 on, which keelhaul admin finish-upgrade starts")
+
+// isTooNew reports whether an action has a part that does not count yet. Excerpts need a block that has begun under release 6.
+func (s *State) isTooNew(a *record.Action) bool {
+	return a.NeedsRelease6() && (s.Release() < genesis.Release6 || (a.OperatorTx == nil && s.Tree == nil))
+}
 
 // reachesBefore returns how far the statements have come before the block that is being applied, or nil before release 6.
 // hasSkipped says whether that block skips sequence numbers.

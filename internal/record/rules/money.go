@@ -87,7 +87,7 @@ func (s *State) checkFunding(tx *record.OperatorTx) error {
 func (a *blockApplier) applyDeposit(tx *record.OperatorTx) {
 	if len(tx.Funding) == 0 {
 		a.noteNewEther(tx.Amount)
-		a.completeDeposit(transit.Deposit{From: a.genesis.Operator, Amount: tx.Amount, OperatorNonce: tx.Nonce})
+		a.completeDeposit(transit.Deposit{From: a.genesis.CurrentOperator(), Amount: tx.Amount, OperatorNonce: tx.Nonce})
 	} else if chain, d, err := a.Transit.CheckDeposit(a.genesis, a.Release(), tx.Funding, &tx.Amount); err == nil {
 		d.OperatorNonce = tx.Nonce
 		a.Transit.Chains[chain].Awaited = append(a.Transit.Chains[chain].Awaited, d)
@@ -209,6 +209,6 @@ func (a *blockApplier) withdraw() {
 	if a.Transit == nil {
 		a.Ledger.Withdraw(a.Height, nil)
 	} else {
-		a.Ledger.Withdraw(a.Height, &a.genesis.Operator)
+		a.Ledger.Withdraw(a.Height, new(a.genesis.CurrentOperator()))
 	}
 }

@@ -5,6 +5,7 @@
 //   - state.go has the State, its checkpoint, and the two limits that the section defines first.
 //   - apply.go has ApplyBlock, which runs steps 1 to 7, and the code of all steps but step 3.
 //   - actions.go has step 3: claims, conflicts and operator transactions.
+//   - keys.go replaces the operator's key and retires signers, in step 3.
 //   - chains.go adds, changes and removes chains, in steps 3 and 4.
 //   - money.go moves ether between the ledger and the chains, and inclusions.go keeps what the sequencers must learn.
 //   - withdrawals.go finds users' withdrawals in final blocks, and their promises.

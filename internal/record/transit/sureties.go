@@ -28,7 +28,7 @@ func (s *Surety) IsPledged() bool { return s != nil && s.Guarantor != common.Add
 // NeedsSurety reports whether a chain with that fee recipient sells no penalty until it has a surety. That holds for each
 // chain whose fees show that it is not the operator's own, unless the ether is only for testing.
 func NeedsSurety(g *genesis.Genesis, feeRecipient common.Address) bool {
-	return !g.Testing && feeRecipient != common.Address{} && feeRecipient != g.Operator
+	return !g.Testing && feeRecipient != common.Address{} && !g.EverOperated(feeRecipient)
 }
 
 // Join extends t to the chains of g. Each new one that has joined the network starts with the surety that it needs.

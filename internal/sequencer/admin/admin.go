@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/registry"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
@@ -161,9 +162,12 @@ func (o *Operator) Pause(ctx context.Context, chain string, paused bool, prepare
 	return err
 }
 
+// An OverrideSigner sets the Signature of an order.
+type OverrideSigner func(context.Context, *protocol.OverrideOrder) error
+
 // Override makes the sequencers give up their log and start an empty one, and returns its first leader. It does not wait
 // for the sequencers that are named in without.
-func (o *Operator) Override(ctx context.Context, without ...string) (sequencer.AdminStatus, error) {
+func (o *Operator) Override(ctx context.Context, sign OverrideSigner, without ...string) (sequencer.AdminStatus, error) {
 	names := o.network.Names(config.Sequencer)
 	for _, name := range without {
 		if !slices.Contains(names, name) {
@@ -180,7 +184,7 @@ func (o *Operator) Override(ctx context.Context, without ...string) (sequencer.A
 	if err := o.checkOverride(statuses, without, pollErr); err != nil {
 		return sequencer.AdminStatus{}, err
 	}
-	return o.orderOverride(ctx, statuses)
+	return o.orderOverride(ctx, statuses, sign)
 }
 
 // checkOverride says why the replicas with these statuses must not be overridden. pollErr is that of pollStatuses.
@@ -204,18 +208,14 @@ func (o *Operator) checkOverride(statuses []sequencer.AdminStatus, without []str
 }
 
 // orderOverride has the replicas pass one order on to settlement again and again, until a leader serves on a new log.
-func (o *Operator) orderOverride(ctx context.Context, statuses []sequencer.AdminStatus) (sequencer.AdminStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, overrideWait)
-	defer cancel()
+func (o *Operator) orderOverride(ctx context.Context, statuses []sequencer.AdminStatus, sign OverrideSigner) (sequencer.AdminStatus, error) {
 	order := sequencer.PlanOverride(statuses)
 	order.Voters = o.network.VotersOfOverride()
-	key, err := o.network.SigningKey(config.OperatorName)
-	if err == nil {
-		err = order.Sign(o.network.Genesis, key)
-	}
-	if err != nil {
+	if err := sign(ctx, order); err != nil {
 		return sequencer.AdminStatus{}, fmt.Errorf("nothing was overridden: %w", err)
 	}
+	ctx, cancel := context.WithTimeout(ctx, overrideWait)
+	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
 		statuses, _ = o.sendToAll(ctx, sequencer.AdminRequest{Override: order}) // Those that fail are asked again.
 		for _, status := range statuses {

@@ -99,7 +99,7 @@ func TestAnOverrideIsOrderedOnlyIfNoSequencerMayBeServing(t *testing.T) {
 		})
 		operator.slowReplicaWait = 0
 		cases.Go(func() {
-			leader, err := operator.Override(t.Context(), c.without...)
+			leader, err := operator.Override(t.Context(), unsigned, c.without...)
 			if c.wantError != "" && (err == nil || !strings.Contains(err.Error(), c.wantError) || order != nil) {
 				t.Errorf("%s: the error is %v, and the order %+v", name, err, order)
 			}
@@ -121,7 +121,7 @@ func TestAnOverrideThatWasSentAndIsNotConfirmedHasAnUnknownOutcome(t *testing.T)
 		}
 		return nil
 	})
-	if _, err := operator.Override(ctx); !errors.Is(err, errOverridePending) {
+	if _, err := operator.Override(ctx, unsigned); !errors.Is(err, errOverridePending) {
 		t.Errorf("the error is %v", err)
 	}
 }
@@ -140,7 +140,9 @@ func TestAnOverrideWaitsForASequencerThatIsStarting(t *testing.T) {
 		}
 		return nil
 	})
-	if _, err := operator.Override(t.Context()); err == nil || !strings.Contains(err.Error(), "sequencer-3 serves") {
+	if _, err := operator.Override(t.Context(), unsigned); err == nil || !strings.Contains(err.Error(), "sequencer-3 serves") {
 		t.Errorf("the error is %v", err)
 	}
 }
+
+func unsigned(context.Context, *protocol.OverrideOrder) error { return nil }

@@ -40,7 +40,9 @@ type money struct {
 	// returned has what each holder had on a public chain when it left, and returnedPayouts what payouts' recipients had.
 	returned        map[common.Address]*big.Int
 	returnedPayouts big.Int
-	withdrawn       withdrawn
+	// operators has the keys that have replaced the first operator's.
+	operators []common.Address
+	withdrawn withdrawn
 }
 
 // suretyEther is more than a chain's budget, so the surety causes no refusal.
@@ -73,6 +75,9 @@ func (w *world) startPayouts() {
 	}
 	if anyOf(true, false) {
 		w.depositFromChain()
+	}
+	if rand.N(3) == 0 {
+		w.replaceOperator()
 	}
 }
 
@@ -191,7 +196,7 @@ func (w *world) depositFromChain() {
 	w.insist(commandsWork, member, "the collateral", func() error { return call(member.URL(), &before, "keelhaul_collateral") })
 	tx := &record.OperatorTx{Kind: record.DepositEscrow, Nonce: uint64(before.OperatorNonce), Funding: must(transfer.MarshalBinary())}
 	tx.Amount.SetFromBig(transfer.Value())
-	check(tx.Sign(w.Genesis.Hash(), must(w.SigningKey(config.OperatorName))))
+	check(tx.Sign(w.Genesis.Hash(), must(w.OperatorKey(w.operator()))))
 	w.insist(commandsWork, member, "a deposit", func() error {
 		return call(member.URL(), nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: tx}).Encode()))
 	})

@@ -206,12 +206,17 @@ func (f fee) share(balances map[common.Address]*big.Int) *big.Int {
 
 // judgeFees checks the operator's share of a chain's fees, and adds the fee recipients' shares to their balances.
 func (w *world) judgeFees(chain *node, fees []fee, balances map[common.Address]*big.Int) {
-	got, want := w.gainOf(chain, w.Genesis.Operator), new(big.Int)
+	got, want := new(big.Int), new(big.Int)
+	for i, operator := range w.operators() {
+		gain := w.gainOf(chain, operator)
+		got.Add(got, gain)
+		w.judge.counts["chains that paid a later operator"] += min(i, gain.Sign())
+		w.expectSpendable(chain, operator, gain.Add(gain, w.Genesis.InitialBalance.ToBig()))
+	}
 	for _, f := range fees {
 		want.Add(want, f.share(balances))
 	}
 	if got.Cmp(want) != 0 {
 		w.judge.violate(conservation, "the operator has got %v in fees at %s, and not %v", got, chain, want)
 	}
-	w.expectSpendable(chain, w.Genesis.Operator, got.Add(got, w.Genesis.InitialBalance.ToBig()))
 }

@@ -4,7 +4,11 @@ import (
 	"regexp"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/record"
 )
 
 // playUpkeep is an operator's ordinary work, as docs/operating.md describes it, with a slip now and then.
@@ -76,8 +80,37 @@ func (w *world) rotateKey() {
 	w.order("collateral", "add-signer", fresh)
 	w.users.trustSigner(fresh)
 	w.restart(sequencer)
-	w.order("collateral", "retire-signer", old)
+	if anyOf(true, false) {
+		w.order("collateral", "retire-signer", old)
+	} else {
+		w.order("collateral", "retire-signer", old, "--stolen")
+		w.judge.counts["stolen keys retired"]++
+	}
+	w.replaceOperator()
 }
+
+// replaceOperator gives the operator a new key. The old one must then be refused.
+func (w *world) replaceOperator() {
+	old, fresh := w.operator(), addressPattern.FindString(w.order("key", "operator"))
+	w.order("admin", "set-operator", fresh)
+	w.money.operators = append(w.money.operators, common.HexToAddress(fresh))
+	w.judge.counts["changes of the operator"]++
+	member := anyOf(w.of(config.Settlement)...)
+	var c struct{ OperatorNonce hexutil.Uint64 }
+	w.insist(commandsWork, member, "the collateral", func() error { return call(member.URL(), &c, "keelhaul_collateral") })
+	theft := &record.OperatorTx{Kind: record.AddSigner, Nonce: uint64(c.OperatorNonce), Signer: common.Address{1}}
+	check(theft.Sign(w.Genesis.Hash(), must(w.OperatorKey(old))))
+	if call(member.URL(), nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: theft}).Encode())) == nil {
+		w.judge.violate(commandsWork, "a replaced key of the operator has added a signer")
+	}
+}
+
+// operators returns every key that the operator has had, oldest first.
+func (w *world) operators() []common.Address {
+	return append([]common.Address{w.Genesis.Operator}, w.money.operators...)
+}
+
+func (w *world) operator() common.Address { return w.operators()[len(w.money.operators)] }
 
 func (w *world) handOver() {
 	w.users.hurry()

@@ -40,7 +40,7 @@ func (w *world) orderDeposit(ether uint64, flags ...string) common.Address {
 	arguments := append([]string{"collateral", "deposit", fmt.Sprint(ether)}, flags...)
 	if !w.isPublic {
 		w.order(arguments...)
-		return w.Genesis.Operator
+		return w.operator()
 	}
 	banker, began := w.users.banker, w.now()
 	w.order(append(arguments, "--key", hex.EncodeToString(crypto.FromECDSA(banker.key)))...)

@@ -23,7 +23,11 @@ func (w *world) judgeExit(final *outcome) {
 	for _, f := range accounts.fees {
 		operators.Add(operators, f.share(accounts.balances))
 	}
-	if got := w.awarded(w.Genesis.Operator); got.Cmp(operators) != 0 {
+	got := new(big.Int)
+	for _, operator := range w.operators() {
+		got.Add(got, w.awarded(operator))
+	}
+	if got.Cmp(operators) != 0 {
 		w.judge.violate(conservation, "the operator had %v in fees on %s, and has got %v", operators, chain, got)
 	}
 	for _, o := range w.money.orders {
@@ -49,7 +53,7 @@ func (w *world) judgeSum() {
 		return
 	}
 	w.judge.counts["public networks added up"]++
-	addresses := slices.Concat(w.money.sponsors, []common.Address{w.Genesis.Operator, w.money.hidden.Promise.Beneficiary})
+	addresses := slices.Concat(w.money.sponsors, w.operators(), []common.Address{w.money.hidden.Promise.Beneficiary})
 	for _, u := range w.holders() {
 		addresses = append(addresses, u.address)
 	}

@@ -1,0 +1,113 @@
+package rules_test
+
+import (
+	"crypto/ecdsa"
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// signOrder signs typed data. The domain's separator is written out here, so that the test does not share it with the rules.
+func signOrder(g *rulestest.Game, order *promise.OperatorOrder, key *ecdsa.PrivateKey) []byte {
+	hash, d := func(text string) []byte { return crypto.Keccak256([]byte(text)) }, g.Config.Domain()
+	separator := crypto.Keccak256(hash("EIP712Domain(string name,string version,uint256 chainId,bytes32 salt)"), hash("Keelhaul"), hash("1"),
+		common.LeftPadBytes(binary.BigEndian.AppendUint64(nil, d.ChainID), 32), d.Salt[:])
+	signature, err := crypto.Sign(crypto.Keccak256([]byte{0x19, 0x01}, separator, order.Hash().Bytes()), key)
+	rulestest.Must(g.T, err)
+	signature[64] += 27
+	return signature
+}
+
+// ordered gives a transaction the next nonce, and signs it as typed data. accepting is nil, or the key that accepts the role.
+func ordered(g *rulestest.Game, tx record.OperatorTx, operator, accepting *ecdsa.PrivateKey) *record.Action {
+	if tx.Nonce = g.Nonce(); tx.Kind.ChangesKeys() && tx.KeyChange == 0 {
+		tx.KeyChange = uint64(len(g.KeyChanges())) + 1
+	}
+	if accepting != nil {
+		tx.Accepted = signOrder(g, tx.Acceptance(g.Config.Domain()), accepting)
+	}
+	tx.Signature = [65]byte(signOrder(g, tx.Order(g.Config.Domain()), operator))
+	return &record.Action{OperatorTx: &tx}
+}
+
+// Guarantees: G39.
+func TestOnlyThePresentOperatorOrdersAnything(t *testing.T) {
+	g, old, next := rulestest.SmallGame(t), rulestest.OperatorKey, rulestest.BobKey
+	change := record.OperatorTx{Kind: record.SetOperator, Signer: rulestest.Bob}
+	wantCheck(g, ordered(g, change, next, next), false, refusal.BadSignature)
+	wantCheck(g, ordered(g, change, old, nil), false, refusal.Malformed)
+	wantCheck(g, ordered(g, change, old, old), false, refusal.Malformed)
+	wantCheck(g, ordered(g, record.OperatorTx{Kind: record.SetOperator, Signer: rulestest.Bob, KeyChange: 2}, old, next), false, refusal.Malformed)
+	toSigner := record.OperatorTx{Kind: record.SetOperator, Signer: rulestest.AddressOf(rulestest.SignerKey)}
+	wantCheck(g, ordered(g, toSigner, old, rulestest.SignerKey), false, refusal.Malformed)
+
+	g.EndBlock(g.OperatorTxOf(record.Withdraw, 70, common.Address{})) // A thief may have announced this.
+	changed := ordered(g, change, old, next)
+	g.EndBlock(changed)
+	restored, err := rules.Restore(g.Config, g.Checkpoint())
+	rulestest.Must(t, err)
+	g.State = restored
+	wantCheck(g, changed, true, nil)
+	wantCheck(g, g.OperatorTxOf(record.Withdraw, 1, common.Address{}), false, refusal.BadSignature)
+	wantCheck(g, ordered(g, record.OperatorTx{Kind: record.AddSigner, Signer: rulestest.Alice}, old, nil), false, refusal.BadSignature)
+	wantCheck(g, ordered(g, record.OperatorTx{Kind: record.AddSigner, Signer: rulestest.Alice}, next, nil), false, nil)
+	wantCheck(g, ordered(g, record.OperatorTx{Kind: record.AddSigner, Signer: rulestest.Bob}, next, nil), false, refusal.Malformed)
+	wantCheck(g, ordered(g, record.OperatorTx{Kind: record.SetOperator, Signer: g.Config.Operator}, next, old), false, refusal.Malformed)
+	g.EndBlocksUntil(20)
+	if got, thiefs := g.Ledger.Balance(rulestest.Bob), g.Ledger.Balance(g.Config.Operator); got.Uint64() != 70 || !thiefs.IsZero() {
+		t.Errorf("the withdrawal has brought the new operator %v, and the old one %v", got, thiefs)
+	}
+	adopter := rules.NewState(g.Config)
+	if _, err := adopter.AdoptCashbook(g.Pages); err != nil || adopter.Rules().CurrentOperator() != rulestest.Bob {
+		t.Errorf("the cashbook has the operator %s: %v", adopter.Rules().CurrentOperator(), err)
+	}
+}
+
+func TestTheKeysFollowTheOldRulesBeforeRelease6(t *testing.T) {
+	config := rulestest.SmallGenesis()
+	config.Release = genesis.Release5
+	g, signer := rulestest.NewGame(t, config, t.TempDir()), rulestest.AddressOf(rulestest.SignerKey)
+	g.EndBlock(
+		ordered(g, record.OperatorTx{Kind: record.SetOperator, Signer: rulestest.Bob}, rulestest.OperatorKey, rulestest.BobKey),
+		ordered(g, record.OperatorTx{Kind: record.Withdraw, Amount: uint256.Int{1}}, rulestest.OperatorKey, nil),
+	)
+	if g.Nonce() != 0 {
+		t.Fatal("typed data has taken effect")
+	}
+	if g.EndBlock(g.OperatorTxOf(record.RetireSigner, record.StolenSigner, signer)); !slices.Contains(g.SignerAddresses(), signer) {
+		t.Error("the key has left the list at once")
+	}
+}
+
+// Guarantees: G39.
+func TestAStolenKeyBindsOnlyForWhatClientsCanHaveAccepted(t *testing.T) {
+	for _, wasRetired := range []bool{false, true} {
+		g, signer := rulestest.SmallGame(t), rulestest.AddressOf(rulestest.SignerKey)
+		if wasRetired {
+			g.EndBlock(g.OperatorTxOf(record.RetireSigner, 0, signer))
+		}
+		g.EndBlocksUntil(1)
+		g.EndBlock(g.OperatorTxOf(record.RetireSigner, record.StolenSigner, signer))
+		if slices.Contains(g.SignerAddresses(), signer) {
+			t.Error("a stolen key is still listed")
+		}
+		g.EndBlock(g.OperatorTxOf(record.RetireSigner, record.StolenSigner, signer)) // A repeat moves nothing.
+		leg := g.Leg(rulestest.Ferrow, 1, 0, 1)
+		wantCheck(g, g.ClaimOf(g.Promise(10, 1, leg)), false, nil)
+		wantCheck(g, g.ClaimOf(g.Promise(10, 132, leg)), false, nil) // That is the block of the retirement, 2, plus retiredKeyLead.
+		wantCheck(g, g.ClaimOf(g.Promise(10, 133, leg)), false, refusal.InvalidReceipt)
+		g.EndBlocksUntil(132 + g.Config.ClaimWindow)
+		wantCheck(g, g.ClaimOf(g.Promise(10, 132, leg)), false, refusal.ClaimExpired)
+	}
+}
