@@ -55,7 +55,11 @@ func (n *Node) TuneProcess() {
 		// that is alone on its host takes all cores.
 		cores := runtime.GOMAXPROCS(0)
 		twiceTheShare := int(2*float64(cores)*n.shareOfHost()) + 1
-		runtime.GOMAXPROCS(max(2, min(cores, twiceTheShare)))
+		threads := max(2, min(cores, twiceTheShare))
+		if n.Role == config.Sequencer { // A leader does three times a follower's work, in bursts.
+			threads = max(threads, cores/3)
+		}
+		runtime.GOMAXPROCS(threads)
 		n.divideCores()
 	}
 	if profile.isHot {
