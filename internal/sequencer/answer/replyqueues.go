@@ -1,6 +1,10 @@
 package answer
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/keelhaul/keelhaul/internal/platform/cores"
+)
 
 // maxQueuedReplies bounds the unsent replies of one gateway, which has at most some dozens of frames in flight.
 // Replies beyond the bound are dropped, and the gateway sends their requests again.
@@ -40,6 +44,7 @@ func (q *replyQueues) add(gateway string, prepare func() (send func())) {
 		close(sent)
 		q.remove(gateway)
 	}()
+	cores.ShareWoken() // The event loop has more to do on this thread.
 }
 
 func (q *replyQueues) remove(gateway string) {
