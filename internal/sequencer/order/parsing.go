@@ -10,6 +10,9 @@ import (
 const (
 	// leastBytesToParseAhead is the size of an entry from which parsing it takes longer than waking a thread.
 	leastBytesToParseAhead = 16 << 10
+	// leastBytesForAFollower replaces that on a follower, for whose book no receipt waits. It saves the wake-up until its
+	// event loop needs the help.
+	leastBytesForAFollower = 128 << 10
 	// maxParsedAhead bounds the entries that are parsed ahead and not yet committed.
 	maxParsedAhead = 64
 )
@@ -30,6 +33,10 @@ func (q *parseQueue) start(log *raftlog.Replica, book *admission.Book) {
 	if q.last == log.Position().Last {
 		return
 	}
+	leastBytes := leastBytesForAFollower
+	if log.Leading() {
+		leastBytes = leastBytesToParseAhead
+	}
 	for at, data := range log.Unapplied() {
 		if at.Term < q.last.Term || at.Term == q.last.Term && at.Index <= q.last.Index {
 			continue
@@ -37,7 +44,7 @@ func (q *parseQueue) start(log *raftlog.Replica, book *admission.Book) {
 		if len(q.entries) == maxParsedAhead {
 			return
 		}
-		if q.last = at; len(data) >= leastBytesToParseAhead || admission.IsAlwaysShared(at.Index) {
+		if q.last = at; len(data) >= leastBytes || admission.IsAlwaysShared(at.Index) {
 			q.entries = append(q.entries, parsingEntry{at, book.ParseAhead(data)})
 		}
 	}
