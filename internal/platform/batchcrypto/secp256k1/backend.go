@@ -24,7 +24,7 @@ type BatchSizes struct {
 	Pass int
 	// Share is the least work to give one core. It is how many signatures take about a quarter of a millisecond.
 	Share int
-	// ConfirmedShare is Share for ConfirmAll, which gains from larger batches. It takes about half a millisecond.
+	// ConfirmedShare is Share for ConfirmAll, which gains from larger batches. It takes up to a millisecond, as a commit does.
 	ConfirmedShare int
 
 	// minConfirmed is the fewest signatures for which ConfirmAll is faster than RecoverAll.
@@ -34,7 +34,7 @@ type BatchSizes struct {
 // batchSizes holds the sizes of each backend. journal/lanes.md has the measurements behind them.
 var batchSizes = [...]BatchSizes{
 	backendLibrary: {Pass: 1, Share: 4, ConfirmedShare: 4},
-	backendAVX2:    {Pass: Lanes / 2, Share: Lanes, ConfirmedShare: 48, minConfirmed: 7},
+	backendAVX2:    {Pass: Lanes / 2, Share: Lanes, ConfirmedShare: 96, minConfirmed: 7},
 	backendIFMA:    {Pass: Lanes, Share: 8 * Lanes, ConfirmedShare: 160, minConfirmed: 9},
 }
 
