@@ -219,7 +219,7 @@ type requestIndex struct {
 	// firstSlots is about the size of the first table, if it is known that many promises will come.
 	firstSlots int
 
-	// These are the buffers of addBatch, with an element for each promise that has one leg.
+	// These are the buffers of addBatch, with an element for each promise that has one leg, and may have a salt.
 	singles            []int
 	txHashes, unsalted []common.Hash
 }
@@ -255,6 +255,9 @@ func (x *requestIndex) addBatch(batch *Batch) {
 	var p promise.Promise
 	x.singles, x.txHashes = x.singles[:0], x.txHashes[:0]
 	for i := range batch.Count() {
+		if !batch.mayBeSalted(i) {
+			continue
+		}
 		if batch.Promise(i, &p); len(p.Legs) == 1 {
 			x.singles, x.txHashes = append(x.singles, i), append(x.txHashes, p.Legs[0].TxHash)
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -22,6 +23,9 @@ type Batch struct {
 	// senders is for open.go. hasSenders is false for a batch that was read from a disk.
 	senders    []notedSender
 	hasSenders bool
+	// unsalted has a bit for each promise for which the book knows that unsaltedID gives no other ID. A batch that was read
+	// from a disk has none.
+	unsalted [protocol.MaxFrameRequests / 64]uint64
 
 	// Only the book's goroutine uses firstCount and sweptCount.
 	firstCount uint64 // the number of the first promise's count in Book.openLegs
@@ -66,6 +70,17 @@ func (b *Batch) unsaltedID(i int, scratch *promise.Promise) (id common.Hash, isS
 	}
 	id = promise.RequestID([]common.Hash{scratch.Legs[0].TxHash}, common.Hash{})
 	return id, id != scratch.RequestID
+}
+
+// noteUnsalted says that the next promise has several legs, or the ID of the zero salt.
+func (b *Batch) noteUnsalted() {
+	if i := b.Count(); i/64 < len(b.unsalted) {
+		b.unsalted[i/64] |= 1 << (i % 64)
+	}
+}
+
+func (b *Batch) mayBeSalted(i int) bool {
+	return i/64 >= len(b.unsalted) || b.unsalted[i/64]>>(i%64)&1 == 0
 }
 
 // Holds reports whether the batch has the promise with that sequence number.

@@ -415,6 +415,9 @@ func (b *Book) admit(r *protocol.Request, id *common.Hash, first txRef, batch *B
 		b.batches = append(b.batches, batch)
 	}
 	batch.noteSenders(r.Txs, &p.Beneficiary)
+	if len(r.Txs) > 1 || r.Salt == (common.Hash{}) && *id == r.ID {
+		batch.noteUnsalted()
+	}
 	batch.add(p)
 	if b.Rules >= Rules10 && b.timeMs < r.NearItsEndMs(b.genesis) {
 		b.early.add(p.Sequence, b.batches[0].First)

@@ -344,6 +344,10 @@ func TestABrokenPromiseSaltsTheNext(t *testing.T) {
 				t.Fatalf("in block %d, the outcomes are %s", block, w)
 			}
 		}
+		all, plainID := Decisions{Archive: w.archive, next: w.NextSequence}, resend.DeriveID()
+		if found, _ := all.FindEarlier(&plainID, true); found != w.NextSequence-1 {
+			t.Errorf("in block %d, the transaction leads to promise %d, which is not its newest", block, found)
+		}
 		salt = new(promiseOf(w.outcomes[len(w.outcomes)-1])).Hash()
 		w.windows[ferrow].First, w.windows[ferrow].Due = block+1, block
 	}
