@@ -24,5 +24,5 @@
 //   - start.go has the mark that tells the loss of the oldest files from pruning.
 //   - migrate.go rewrites the previous release's segments whose records refer to another log's files.
 //   - file.go reads and writes whole files, and dir.go makes, lists and removes directories durably.
-//   - pace.go paces background writes, and recycle.go reuses old files or frees them gradually.
+//   - pace.go paces background writes, and recycle.go reuses old files or frees them gradually. fill.go prepares new ones.
 package disk

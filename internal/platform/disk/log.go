@@ -52,6 +52,8 @@ type Options struct {
 	// Urgent makes Sync write at once, without pacing, which gives the shortest fsync. Set it only for a log that
 	// receipts wait for, since unpaced writes delay every other fsync on the device. See journal/log-has-the-disk.md.
 	Urgent bool
+	// FillsAhead makes an urgent log write each new file with zeros first. That doubles its writes until it is first pruned.
+	FillsAhead bool
 	// KeepCached leaves old segments in the page cache. It costs memory, so set it only for a log that a restart reads
 	// in full. See journal/soak.md for why old segments are otherwise dropped.
 	KeepCached bool
@@ -107,6 +109,9 @@ type Log struct {
 	flushing sync.Mutex    // flushing admits one writeback or Sync at a time.
 	dirty    chan struct{} // dirty wakes backgroundLoop.
 	closed   chan struct{} // closed ends its pauses.
+
+	filling           sync.Mutex // filling is held by fillAhead, and guards hasStoppedFilling.
+	hasStoppedFilling bool
 
 	// These fields are guarded by flushing.
 	pacer         pacer
@@ -358,6 +363,9 @@ func (l *Log) Reset(first uint64) error {
 func (l *Log) Close() error {
 	close(l.dirty)
 	close(l.closed)
+	l.filling.Lock() // The next Log in this directory may recycle the file that is being filled.
+	l.hasStoppedFilling = true
+	l.filling.Unlock()
 	l.flushing.Lock()
 	defer l.flushing.Unlock()
 	l.writeBackErr = fs.ErrClosed // This stops a round of writeback that may still be waiting.

@@ -10,12 +10,13 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// backgroundLoop runs until Close. For an urgent log it fills the page cache ahead of the appends. For any other
+// backgroundLoop runs until Close. For an urgent log it prepares memory and files for the appends. For any other
 // log it writes back what was appended, and drops old segments from the page cache.
 func (l *Log) backgroundLoop() {
 	for range l.dirty {
 		if l.options.Urgent {
 			l.cacheAhead()
+			l.fillAhead()
 			continue
 		}
 		l.spreadWriteBack()

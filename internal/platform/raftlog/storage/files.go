@@ -108,6 +108,7 @@ func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stor
 			FS:           fsys,
 			SegmentBytes: f.segmentBytes(32 << 20),
 			Urgent:       options.MaxSyncDelay == 0,
+			FillsAhead:   options.MaxSyncDelay == 0,
 			MaxSyncDelay: options.MaxSyncDelay,
 			OnLoss:       options.OnLoss,
 		}
