@@ -22,7 +22,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/answer"
 	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
 	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
-	"github.com/keelhaul/keelhaul/internal/sequencer/offer"
 	"github.com/keelhaul/keelhaul/internal/sequencer/witnesses"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -195,7 +194,7 @@ func (c *cluster) start(r *replica) {
 	r.Sequencer = New(c.network, r.name, epochs.Log{}, seed, r, quiet)
 	r.voucherKeys, r.historyLost = r.keys, &r.lost
 	settings := raftlog.Config{
-		Self: r.name, ElectionTimeout: c.network.Tuning.Election, TolerableDelay: offer.TolerableDelay, Seed: seed, Log: quiet,
+		Self: r.name, ElectionTimeout: c.network.Tuning.Election, Seed: seed, Log: quiet,
 		CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, MemoryBytes: 1 << 30,
 	}
 	for _, member := range c.replicas {

@@ -13,7 +13,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/witness"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
-	"github.com/keelhaul/keelhaul/internal/sequencer/offer"
 )
 
 const (
@@ -53,7 +52,6 @@ func (h *nodeHost) openLog(log epochs.Log) (*Sequencer, *storage.Files, error) {
 		Members:         log.Voters,
 		Founder:         log.IsFounder,
 		ElectionTimeout: h.Net.Tuning.Election,
-		TolerableDelay:  offer.TolerableDelay,
 		CheckpointEvery: checkpointEvery,
 		CheckpointBytes: checkpointBytes,
 		MemoryBytes:     int(logBytes / logMemoryDivisor),

@@ -16,7 +16,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/answer"
 	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
 	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
-	"github.com/keelhaul/keelhaul/internal/sequencer/offer"
 	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -89,7 +88,6 @@ func newRig(t *testing.T) *rig {
 		Members:         []string{"leader"},
 		Self:            "leader",
 		ElectionTimeout: network.Tuning.Election,
-		TolerableDelay:  offer.TolerableDelay,
 		CheckpointEvery: time.Hour,
 		CheckpointBytes: 1 << 40,
 		Log:             quiet,

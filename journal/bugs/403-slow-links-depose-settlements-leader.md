@@ -12,4 +12,4 @@
   check of the quorum, which was a second cause, no longer runs. See [one-judge.md](../one-judge.md).
 - **Cost:** none
 - **Test:** `TestALeaderStaysWhenAllLinksBecomeSlowAtOnce` and
-  `TestSettlementsLeaderMakesWayOnlyForOneThatIsTwiceAsQuick`.
+  `TestSettlementsLeaderMakesWayOnlyForOneThatIsClearlyQuicker`.

@@ -34,17 +34,17 @@ type Raft struct {
 	// WriteUs is how many microseconds a write of the sender's log has lately taken.
 	WriteUs uint64 `pb:"34"`
 
-	// Gateways and DelayUs, with CanLead, are what the sender could deliver as the leader. Outbids says that it finds
-	// this to be more than the receiver could.
+	// Gateways and DelayUs, with CanLead, are what the sender could deliver as the leader: whom it would serve, and what a
+	// receipt would take. Outbids says that it finds this to be more than the receiver could.
 	Gateways uint64 `pb:"31"`
 	DelayUs  uint64 `pb:"32"`
 	Outbids  bool   `pb:"33"`
-	// ReceiptUs is what a receipt would usually take if the sender led, or 0, and ToGatewaysUs is the gateways' part of
-	// that. Favored says that the operator wants it to lead. UsualWriteUs is what its quickest recent write took.
-	ReceiptUs    uint64 `pb:"480"`
+	// ToGatewaysUs is the gateways' part of DelayUs. Favored and ShortOfCores are from the sender's raftlog.Reach.
+	// UsualWriteUs is what its quickest recent write took.
 	Favored      bool   `pb:"481"`
 	UsualWriteUs uint64 `pb:"482"`
 	ToGatewaysUs uint64 `pb:"483"`
+	ShortOfCores bool   `pb:"610"`
 
 	// ListDigest stands for the voters in the sender's list, and is 0 if that list has never changed. NonVoter says that
 	// the sender is not among them.

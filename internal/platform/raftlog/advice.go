@@ -25,7 +25,7 @@ type Advice struct {
 	// leader hands over to an unfit replica. It may still win an election, because it may have the only complete log.
 	UnfitToLead bool
 	// Reach is the state machine's part of what the replica could deliver as the leader. Nil stands for one gateway that
-	// adds no delay, and for a log whose leader need not be the quickest.
+	// adds no delay.
 	Reach *Reach
 }
 

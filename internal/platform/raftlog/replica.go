@@ -83,8 +83,8 @@ type Config struct {
 	KnownCommit protocol.Basis
 	// ElectionTimeout is the least time that a follower goes without a message from the leader before it campaigns.
 	ElectionTimeout time.Duration
-	// TolerableDelay is how much a leader's links, disk and processors may add to a commit before it makes way for a
-	// replica that would do much better. See leadership.Judge.
+	// TolerableDelay is how slow a leader's commits may be before it makes way for a replica that would do clearly
+	// better. It is zero for a log that receipts wait for. See leadership.Judge.
 	TolerableDelay time.Duration
 
 	// CheckpointEvery and CheckpointBytes say when a checkpoint is due: when the last one is CheckpointEvery old, or

@@ -34,6 +34,9 @@ type timers struct {
 // Timing returns the replica's present Timing.
 func (r *Replica) Timing() Timing { return r.links.Timing() }
 
+// IsRoundTripRising reports whether Timing has yet to follow links that may have become much slower.
+func (r *Replica) IsRoundTripRising() bool { return r.links.IsRoundTripRising() }
+
 // Slowness says in which way this replica is clearly slower than a peer, or returns "".
 func (r *Replica) Slowness() string { return r.judge.Slowness() }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/sequencer/book"
 	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
@@ -42,7 +41,6 @@ const (
 type Replica interface {
 	Leader() string
 	Current() bool
-	Timing() raftlog.Timing
 }
 
 // A Monitor knows how far away each chain is, and which legs the chain holds.

@@ -19,9 +19,6 @@ const (
 	MaxExtraMargin = 2 * time.Second
 )
 
-// maxFailoverCutoff bounds the cut-off that a slow failover calls for. The commit margin allows for slower links.
-const maxFailoverCutoff = time.Second
-
 // A WindowChooser chooses the blocks that new requests may get.
 type WindowChooser struct {
 	replica    Replica
@@ -145,17 +142,11 @@ func (w *WindowChooser) chooseWindow(now time.Time, chain int, commitMargin time
 	return window, time.Duration(max(lifetimeMs, 1)) * time.Millisecond
 }
 
-// cutoff returns how long before their seals blocks close. Legs that are decided at the last moment must outlast a
-// failover, whose time grows with the jitter and the round trips that the replicas measure.
-func (w *WindowChooser) cutoff() time.Duration {
-	return max(w.network.Tuning.Cutoff, min(timing.CommitAllowance+w.replica.Timing().FailoverTime+lostBlockMargin, maxFailoverCutoff))
-}
-
 // closedUntilMs returns the time, on a chain's clock, up to which the seals of its blocks are too near for new legs.
 func (w *WindowChooser) closedUntilMs(status *protocol.ChainStatus, backlog, commitMargin time.Duration) int64 {
 	chainMs := int64(status.ArrivalMs - status.DelayMs)
 	arrivalMs := max(int64(status.ArrivalMs), chainMs+backlog.Milliseconds())
-	margin := commitMargin + w.cutoff()
+	margin := commitMargin + w.network.Tuning.Cutoff
 	return arrivalMs + margin.Milliseconds()
 }
 

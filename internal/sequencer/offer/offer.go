@@ -11,10 +11,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 )
 
-// TolerableDelay is the sequencers' raftlog.Config.TolerableDelay. A request may need six round trips, which must stay
-// below the 3 s of a failover.
-const TolerableDelay = 450 * time.Millisecond
-
 // An Replica is what this package uses of raftlog.Replica.
 type Replica interface {
 	Leader() string
@@ -67,12 +63,10 @@ func (o *Meter) AddReading(reading Reading) { o.processors.add(reading) }
 // Measure runs once in each heartbeat interval. It updates the replica's offer, and returns a report for the peers.
 func (o *Meter) Measure(now time.Time) *protocol.ChainStatusReport {
 	o.reach.advance(now, o.replica.Timing().Jitter)
-	gateways, roundTrip := o.reach.useful()
+	gateways := o.reach.useful()
 	leads := o.replica.Leader() == o.self
-	// A request takes one round trip to its gateway for two between the sequencers.
-	delay := roundTrip/2 + o.processors.delay(leads)
 	o.measured = &raftlog.Reach{
-		Gateways: len(gateways), Delay: delay, IsDamaged: disk.FoundDamage(),
+		Gateways: len(gateways), IsShortOfCores: o.processors.isShort(leads), IsDamaged: disk.FoundDamage(),
 		RoundTrip: o.reach.usualRoundTrip(o.thatCount(gateways)), Stall: o.processors.stall(leads),
 		IsOverloaded: o.reach.ran < o.reach.overloadedUntil, IsFavored: o.isFavored(o.self),
 	}

@@ -24,10 +24,9 @@ const (
 	stallReadings = 3
 	// A process looks for stalls by sleeping for stallProbe. They count if they fill a tenth of the time.
 	stallProbe = 5 * time.Millisecond
-	// saturatedDelay stands for the delay of a replica that would need all the cores that it can have. The delay falls
-	// with the square of that share. So a leader makes way if it uses over four fifths of its cores, and a follower has
-	// about half as many again.
-	saturatedDelay = TolerableDelay * 3 / 2
+	// A leader is short of cores if it uses over leadersShare of those that it can have. A follower is if the leader's use
+	// would be over followersShare of its own.
+	leadersShare, followersShare = 0.8, 0.6
 )
 
 // A Reading describes one ProcessorInterval.
@@ -49,10 +48,10 @@ func (p *processors) add(reading Reading) {
 	p.used = reading.Used
 }
 
-// delay returns what a shortage of processors would add to each commit if this replica led.
-func (p *processors) delay(leads bool) time.Duration {
+// isShort returns raftlog.Reach.IsShortOfCores.
+func (p *processors) isShort(leads bool) bool {
 	if leads && len(p.readings) < processorReadings {
-		return 0
+		return false
 	}
 	least, most := 1.0, 0.0
 	for _, reading := range p.readings {
@@ -60,11 +59,10 @@ func (p *processors) delay(leads bool) time.Duration {
 		least = min(least, reading.Used/available)
 		most = max(most, max(p.leaderUses, reading.Used)/available)
 	}
-	share := min(most, 1)
 	if leads {
-		share = least
+		return least > leadersShare
 	}
-	return time.Duration(share * share * float64(saturatedDelay))
+	return most > followersShare
 }
 
 // stall returns the usual Reading.Stall. A noisy host stalls all replicas at random, so the measure favors the leader.

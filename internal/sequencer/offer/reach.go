@@ -100,16 +100,15 @@ func (r *gatewayReach) advance(now time.Time, jitter time.Duration) {
 	}
 }
 
-// useful returns the gateways whose requests this replica could answer, sorted by name, and their mean round trip.
-func (r *gatewayReach) useful() (gateways []string, roundTrip time.Duration) {
+// useful returns the gateways whose requests this replica could answer, sorted by name.
+func (r *gatewayReach) useful() (gateways []string) {
 	for gateway, link := range r.links {
 		if link.roundTrip <= uselessRoundTrip {
 			gateways = append(gateways, gateway)
-			roundTrip += link.roundTrip
 		}
 	}
 	slices.Sort(gateways)
-	return gateways, roundTrip / time.Duration(max(len(gateways), 1))
+	return gateways
 }
 
 // usualRoundTrip returns the mean over the requests of the given gateways.

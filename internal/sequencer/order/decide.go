@@ -147,7 +147,9 @@ func (d *Decider) confirmNext(now time.Time) {
 		d.proposer.adjustCommitMargin(now, source.proposal, true)
 		d.proposer.AllowForLinks()
 		d.permits.endRound(now)
-		d.placeAnew(now)
+		if !d.replica.IsRoundTripRising() { // With too small a margin, the new entry would be late too.
+			d.placeAnew(now)
+		}
 	default:
 		if !d.permits.Cover(source.at.Index) {
 			d.permits.want(now, d.lastOnTime(now))

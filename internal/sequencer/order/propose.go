@@ -77,6 +77,7 @@ type Proposal struct {
 	placesAnew   bool
 	windows      admission.BlockWindows // of every chain
 	checks       []*intake.Check        // of the entry's frames
+	wasAlone     bool                   // no earlier entry was uncommitted
 }
 
 // isQuick reports whether the entry has so far taken no longer than its block windows allow for.
@@ -185,7 +186,7 @@ func (p *Proposer) ProposeEntry(now time.Time, entry *admission.Entry, frames ..
 	if accepted := p.replica.Propose(p.entryBuffer); !accepted {
 		panic("a leader could not propose") // The frames in flight would no longer match the log.
 	}
-	p.uncommitted = append(p.uncommitted, Proposal{now, p.commitMargin, entry.PlacesAnew, p.cache.Windows(), checks})
+	p.uncommitted = append(p.uncommitted, Proposal{now, p.commitMargin, entry.PlacesAnew, p.cache.Windows(), checks, len(p.uncommitted) == 0})
 	p.windows.NoteProposed(entry.Windows)
 	p.lastProposed, p.pause.hasProposed = p.replica.Position().Last.Index, true
 	if entry.DropsFrames {
@@ -248,7 +249,7 @@ func (p *Proposer) adjustCommitMargin(now time.Time, source Proposal, late bool)
 	case !late || !staysSlow:
 		// The commit was on time, or was a single stall, so the margin can only shrink.
 		p.commitMargin = min(p.commitMargin, enough)
-	case source.commitMargin < maxCommitMargin:
+	case source.commitMargin < maxCommitMargin || !source.wasAlone: // The next entry will wait for no other write.
 		p.commitMargin = min(enough, maxCommitMargin)
 	default:
 		// Even the largest margin was too small. The next entry closes every block window. Such an entry cannot be

@@ -67,7 +67,7 @@ func TestSettlementsLeaderWithTheShippedTimeoutStaysWhenAllLinksBecomeVerySlow(t
 	}
 }
 
-func TestSettlementsLeaderMakesWayOnlyForOneThatIsTwiceAsQuick(t *testing.T) {
+func TestSettlementsLeaderMakesWayOnlyForOneThatIsClearlyQuicker(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		own, ofFollowers millis // the round trips to a majority
@@ -120,7 +120,7 @@ func TestTheTimeoutFollowsPausesThatGrowAndComesBack(t *testing.T) {
 	s := newStory(t)
 	s.runFor(3000)
 	leader, follower := s.sequencers[0], s.sequencers[1]
-	term, usual := leader.log.Term(), follower.log.Timing().FailoverTime
+	term, usual := leader.log.Term(), follower.log.Timing().Jitter
 	for _, pause := range []millis{60, 70, 100, 150, 250, 300, 300} {
 		s.pause(leader.node, pause)
 		s.runFor(pause + 50)
@@ -128,8 +128,8 @@ func TestTheTimeoutFollowsPausesThatGrowAndComesBack(t *testing.T) {
 	if !leader.log.LeadsIn(term) {
 		t.Fatal("the pauses have caused an election")
 	}
-	if longest := follower.log.Timing().FailoverTime; longest < 2*usual || longest > 500*time.Millisecond {
-		t.Errorf("a failover would take %v, against %v before", longest, usual)
+	if longest := follower.log.Timing().Jitter; longest < 2*usual+s.Tuning.Election*3/2 || longest > 2*s.Tuning.Election {
+		t.Errorf("the timeout has grown by %v, against %v before", longest, usual)
 	}
 	s.runFor(3000)
 	s.pause(leader.node, 5000)

@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // newLoadedStory returns a story whose clients send requests.
@@ -198,25 +196,47 @@ func TestASlowLeaderMakesWayForOneThatHasLongRecovered(t *testing.T) {
 	}
 	s.runFor(5000)
 	s.leader(config.Sequencer).diskLatency = 30
-	knownbug.Expect(t, 2823, func() error { return s.awaitMove(func() {}) })
+	s.expectMoves(1, 3000)
 }
 
 func TestALeaderThatIsSlowMostOfTheTimeMakesWay(t *testing.T) {
 	t.Parallel()
-	s := newLoadedStory(t, 0)
-	slow, began := s.leader(config.Sequencer), s.now
-	comeAndGo := func() {
-		if s.setDistance(slow.node, 0); (s.now-began)%1400 < 1000 {
-			s.setDistance(slow.node, 60)
+	for _, distance := range []millis{20, 60} {
+		s := newLoadedStory(t, 0)
+		slow, began := s.leader(config.Sequencer), s.now
+		moves := s.countMoves(6000, func() {
+			if s.setDistance(slow.node, 0); (s.now-began)%1400 < 1000 {
+				s.setDistance(slow.node, distance)
+			}
+		})
+		if moves != 1 {
+			t.Errorf("at a distance of %v, the lead has moved %d times in 6 s, want once", distance.duration(), moves)
 		}
 	}
-	knownbug.Expect(t, 2824, func() error { return s.awaitMove(comeAndGo) })
 }
 
-// awaitMove gives a slow leader twice the time that it may take to make way.
-func (s story) awaitMove(each func()) error {
-	if s.countMoves(6000, each) == 0 {
-		return errors.New("the slow leader still leads after 6 s")
+// Guarantees: G58.
+func TestTheSlowerALeaderIsTheSoonerItMakesWay(t *testing.T) {
+	t.Parallel()
+	for distance, within := range map[millis]millis{80: 1200, 150: 1200} {
+		s := newLoadedStory(t, 0)
+		s.setDistance(s.leader(config.Sequencer).node, distance)
+		s.expectMoves(1, within)
 	}
-	return nil
+}
+
+// Only the first sequencer is beside the gateways, and it alone is too weak to lead.
+func TestAMachineThatIsSlowOnlyWhileItLeadsIsTriedOnceMore(t *testing.T) {
+	t.Parallel()
+	s := newLoadedStory(t, 0)
+	s.placeInZones(20, 1, 1)
+	weak := s.sequencers[0]
+	moves := s.countMoves(45_000, func() {
+		if weak.diskLatency = 0; weak.log.Leading() {
+			weak.diskLatency = 50
+		}
+	})
+	if moves > 3 {
+		t.Errorf("the lead has moved %d times, want away, back and away at most", moves)
+	}
 }

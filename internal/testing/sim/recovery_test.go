@@ -385,17 +385,14 @@ func TestASuddenDelayOnAllLinksHoldsRequestsUpForAtMostThreeSeconds(t *testing.T
 
 func TestASuddenDelayHoldsRequestsUpForAtMostThreeSecondsWheneverItBegins(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, 2560, func() error {
-		for later := millis(0); later < 500; later += 35 {
-			s := newStory(t)
-			s.runFor(later)
-			s.delaySequencers(320)
-			if gap := s.timeUntilPromise(s.now); gap > 3000 {
-				return fmt.Errorf("%v into the story, it left no receipt for %v", later.duration(), gap.duration())
-			}
+	for later := millis(0); later < 2000; later += 35 {
+		s := newStory(t)
+		s.runFor(later)
+		s.delaySequencers(320)
+		if gap := s.timeUntilPromise(s.now); gap > 3000 {
+			t.Errorf("%v into the story, it left no receipt for %v", later.duration(), gap.duration())
 		}
-		return nil
-	})
+	}
 }
 
 func TestSequencersStartAlthoughOneDiskIsSlow(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/sequencer/answer"
 	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
-	"github.com/keelhaul/keelhaul/internal/sequencer/offer"
 )
 
 // A sequencerNode hosts one sequencer. It implements sequencer.Host, and wraps the core as a raftlog.StateMachine.
@@ -41,7 +40,7 @@ func newSequencerNode(n *node) *sequencerNode {
 
 func (s *sequencerNode) startCore() shell.Actor {
 	s.core = sequencer.New(s.Network, s.Name, s.disk.log, s.random.Uint64(), s, s.logger.With("node", s.Name))
-	s.open(s.Tuning.Election, offer.TolerableDelay, s)
+	s.open(s.Tuning.Election, 0, s)
 	s.core.Attach(s.log)
 	s.core.SignAs(crypto.PubkeyToAddress(s.signer.Key.PublicKey))
 	return checkingCore{s.core, s}

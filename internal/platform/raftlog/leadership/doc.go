@@ -3,7 +3,7 @@
 //
 //   - [Links] measures round trips, disks and jitter, with the envelopes that replicas send anyway.
 //   - [Timer] says when heartbeats and campaigns are due.
-//   - [Judge] says when a leader that still runs makes way: soon if it fails its clients, and later if it is merely slower.
+//   - [Judge] says when a leader that still runs makes way: when a receipt would be clearly quicker at another replica.
 //
 // The package knows neither raft nor a disk, and is given the time. Peers are numbered from 1, as raft numbers them.
 package leadership

@@ -5,14 +5,18 @@ import (
 	"time"
 )
 
-// floorSlot is the least time for which a Floor collects samples in one slot.
-const floorSlot = 100 * time.Millisecond
+const (
+	// floorSlot is the least time for which a Floor collects samples in one slot.
+	floorSlot   = 100 * time.Millisecond
+	floorSlots  = 4
+	floorMemory = floorSlots * floorSlot
+)
 
 // A Floor is the least of the recent samples of a time. Noise and queues only ever add to a sample, so a Floor rises only
 // if the disk or the link itself has become slow. It looks back 300 to 400 ms, and at least four samples.
 type Floor struct {
-	slots    [4]time.Duration // slots begins with the newest.
-	openedAt time.Duration    // openedAt is when that one got its first sample.
+	slots    [floorSlots]time.Duration // slots begins with the newest.
+	openedAt time.Duration             // openedAt is when that one got its first sample.
 }
 
 // Add takes a sample at a reading of any clock that does not go back.

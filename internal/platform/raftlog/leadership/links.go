@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	HeartbeatsPerElection = 10
 	// electionsUntilLost is the number of election timeouts after which a silent replica counts as out of reach.
 	electionsUntilLost = 4
+	// quickStatusInterval is that of a log which tolerates no delay. It gives a Floor two samples in each slot.
+	quickStatusInterval = 45 * time.Millisecond
 	// never stands for the time in which too few replicas would answer.
 	never = time.Hour
 )
@@ -26,7 +29,9 @@ func (l Limits) HeartbeatInterval() time.Duration {
 }
 
 // statusInterval returns the longest time between two envelopes to a peer.
-func (l Limits) statusInterval() time.Duration { return l.TolerableDelay / HeartbeatsPerElection }
+func (l Limits) statusInterval() time.Duration {
+	return cmp.Or(l.TolerableDelay/HeartbeatsPerElection, quickStatusInterval)
+}
 
 // LostAfter returns the silence after which a replica counts as out of reach.
 func (l Limits) LostAfter() time.Duration { return electionsUntilLost * l.ElectionTimeout }
@@ -130,6 +135,12 @@ func (l *Links) Measure(silence, passed time.Duration) {
 	}
 }
 
+// IsRoundTripRising reports whether Timing.RoundTrip is still far below the latest round trips. That ends within a quarter
+// of one, or with the next quick answer.
+func (l *Links) IsRoundTripRising() bool {
+	return l.answerTime(0) > l.roundTrip*5/4+l.HeartbeatInterval()
+}
+
 // ifHeard leaves the peers that have not been heard from lately out of a call of ofMajority.
 func (l *Links) ifHeard(timeOf func(*Link) time.Duration) func(uint64, *Link) time.Duration {
 	return func(_ uint64, p *Link) time.Duration {
@@ -150,14 +161,7 @@ func (l *Links) followJitter(pause, passed time.Duration) {
 // Timeout returns how long a follower now goes without a message from the leader before it campaigns.
 func (l *Links) Timeout() time.Duration { return l.ElectionTimeout + l.jitter }
 
-const (
-	// roundTripsPerFailover counts the pre-vote, the vote, a new leader's two first entries, a permit, and one to spare.
-	roundTripsPerFailover = 6
-	// writesPerFailover counts the write in progress, the vote, and those two entries.
-	writesPerFailover = 4
-)
-
-// A Timing is what a replica has lately measured, and the waits that follow from it.
+// A Timing is what a replica has lately measured.
 type Timing struct {
 	// Jitter is by how much timeouts are lengthened because this replica, or the messages that it needs, have been held up
 	// and have then gone on. Overload does that to every replica, and no election would help.
@@ -166,17 +170,11 @@ type Timing struct {
 	RoundTrip time.Duration
 	// WriteTime is the time in which the disks of a majority have finished a write.
 	WriteTime time.Duration
-	// FailoverTime is how long it would take from a leader's falling silent until its successor has decided the entries
-	// that it inherits. Half of the timeout is added for the successor's own work.
-	FailoverTime time.Duration
 }
 
 // Timing returns the present Timing.
 func (l *Links) Timing() Timing {
-	return Timing{
-		Jitter: l.jitter, RoundTrip: l.roundTrip, WriteTime: l.writeTime,
-		FailoverTime: l.Timeout() + l.ElectionTimeout/2 + roundTripsPerFailover*l.roundTrip + writesPerFailover*l.writeTime,
-	}
+	return Timing{Jitter: l.jitter, RoundTrip: l.roundTrip, WriteTime: l.writeTime}
 }
 
 // ofMajority returns the least time within which a majority of the voters lie, given this replica's own.
@@ -221,9 +219,13 @@ func (l *Links) answerTime(writes time.Duration) time.Duration {
 	})
 }
 
-// usualAnswerTime is answerTime by the floors of the peers that are heard.
+// usualAnswerTime is answerTime by the floors of the peers that are heard, or 0 if those are too few.
 func (l *Links) usualAnswerTime(writes time.Duration) time.Duration {
-	return l.ofMajority(0, l.ifHeard(func(p *Link) time.Duration { return p.usualTrip.Value() + writes*p.usualWrite }))
+	usual := l.ofMajority(0, l.ifHeard(func(p *Link) time.Duration { return p.usualTrip.Value() + writes*p.usualWrite }))
+	if usual == never {
+		return 0
+	}
+	return usual
 }
 
 // IsStatusDue reports whether a peer has gone without an envelope for as long as it may.

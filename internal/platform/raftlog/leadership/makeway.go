@@ -7,69 +7,46 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-// Every replica measures what it could deliver as the leader, its offer, and tells its peers. A leader makes way for a peer
-// that has outbid it for a while. This file has the rule for a leader that fails its clients, which acts within a failover's
-// time. quickest.go has the rule for one that is merely slower.
+// A leader makes way for a peer whose offer is clearly quicker, and the more that would gain, the sooner.
 //
-// Both of them must find that the peer outbids the leader. Each compares its own newest offer with an older one of the
-// other's. So trouble that strikes all replicas at once, or that leaves them all at once, misleads only one of the two,
-// however late the messages are.
-//
-// An offer leaves out the time for which requests queue, because that would be as long at any other leader (G16).
+// Both of them must find that the peer is quicker. Each compares its own newest offer with an older one of the other's. So
+// trouble that strikes all replicas at once, or that leaves them all at once, misleads only one of the two, however late the
+// messages are.
 
 const (
-	// patience is for how long a leader may be outbid. Time in which it is not outbid counts against that by half, so
-	// trouble that keeps coming back adds up. A gateway that starts or dies makes the offers differ for less than this.
-	patience = 150 * time.Millisecond
+	// A receipt is clearly quicker than another if it takes under four fifths of that one's time, less leastGain.
+	leastGain = 4 * time.Millisecond
+
+	// A peer must be ahead for longestPatience if it would gain up to smallGain. With twice the gain half of the time is
+	// enough, and so on, down to shortestPatience. A gateway that starts or dies makes the offers differ for less than that.
+	longestPatience, shortestPatience = 1250 * time.Millisecond, 150 * time.Millisecond
+	smallGain                         = 48 * time.Millisecond
+	// favorPatience is for a favored peer that is only as quick.
+	favorPatience = 8 * longestPatience
+
+	// queueAllowance is how much of an overloaded leader's round trips and writes is put down to queues, which any leader
+	// would have. The rest counts, since a leader that is slow enough backs its gateways up at an ordinary load.
+	queueAllowance = 100 * time.Millisecond
 	// handOverInterval is the least time between two attempts to make way, since nothing is proposed during one.
 	handOverInterval = time.Second
-	// offerMemory is about how long a follower's offer takes to recover, so that one good moment does not win the lead.
-	// A follower remembers a leader's bad moment for as long.
+	// offerMemory is about how long a follower remembers its own bad moments, and its leader's.
 	offerMemory = time.Second
-	// writesPerCommit counts the write in progress, for which an entry waits, and the entry's own.
-	writesPerCommit = 2
+	// slowestHandOver is the round trip above which a leader steps down instead, unless its log tolerates that delay.
+	slowestHandOver = 250 * time.Millisecond
 )
 
-// An offer is what a replica could deliver as the leader.
-type offer struct {
-	isFit    bool          // isFit is false if the replica could deliver nothing.
-	gateways uint64        // gateways counts those whose requests would reach the replica.
-	delay    time.Duration // delay is what the replica's links, disk and processors would add to each commit.
-	// receipt is what a receipt would usually take. It is zero if the replica does not compete by that.
-	receipt    time.Duration
-	toGateways time.Duration // toGateways is Reach.RoundTrip, which is a part of receipt.
-	isFavored  bool          // isFavored is Reach.IsFavored.
-}
+func isClearlyQuicker(quick, slow time.Duration) bool { return quick < slow*4/5-leastGain }
 
-// A Reach is what only the state machine can measure of its replica's offer.
-type Reach struct {
-	// Gateways counts those whose requests would reach the replica.
-	Gateways int
-	// Delay is what the links from those gateways, and a shortage of processors, would add to each commit.
-	Delay time.Duration
-	// IsDamaged says that the replica may be unable to answer repeats, and should make way for an equal one that is sound.
-	IsDamaged bool
-	// RoundTrip is the usual one to the gateways, and Stall is for how long the process is usually kept from running.
-	RoundTrip, Stall time.Duration
-	// IsOverloaded says that requests wait for this leader in such numbers that its links and its disk seem slow.
-	IsOverloaded bool
-	// IsFavored says that the operator wants this replica to lead.
-	IsFavored bool
-}
-
-// A Judge is the state of the rule at one replica.
+// A Judge is the state of the rule at one replica. Its times are readings of Links.Clock.
 type Judge struct {
 	links   *Links
 	reach   Reach
 	isUnfit bool
-	offer   offer // offer is this replica's, as of the last tick.
-	// diskDelay is for how long the oldest pending write had waited by then.
-	diskDelay time.Duration
-	// outbidFor is the time that counts toward patience. It is negative after an attempt to make way.
-	outbidFor time.Duration
-	// competes says that receipts wait for this log, so that the quickest replica should lead it.
-	competes bool
-	race
+
+	offer        offer         // offer is this replica's, as of the last tick.
+	latestCommit time.Duration // latestCommit is what a commit would take by the latest times.
+	handicap     handicap
+	nextAttempt  time.Duration // nextAttempt is the earliest time for another Ruling.
 }
 
 // NewJudge returns the Judge of a replica that is fit to lead, and has a nil Reach.
@@ -79,84 +56,94 @@ func NewJudge(links *Links) *Judge {
 	return j
 }
 
-// Advise gives the state machine's part of the replica's offer. A nil Reach stands for one gateway that adds no delay.
-func (j *Judge) Advise(reach *Reach, isUnfit bool) {
-	j.reach, j.isUnfit, j.competes = Reach{Gateways: 1}, isUnfit, reach != nil
-	if reach != nil {
-		j.reach = *reach
-	}
-}
-
 // A bid is what a replica knows of one peer's offer.
 type bid struct {
-	offer      offer
-	claimsMore bool          // claimsMore says that the peer itself finds that it outbids this replica.
-	chosenAt   time.Duration // chosenAt is Links.Clock as of the last attempt to make way for the peer.
-	// isOutbidUntil is the reading of that clock until which this replica claims to outbid the peer.
-	isOutbidUntil time.Duration
-	// aheadFor is the time that counts toward the peer's winning the lead by being quicker.
-	aheadFor time.Duration
+	offer         offer
+	claimsMore    bool          // claimsMore says that the peer itself finds that it is quicker than this replica.
+	isOutbidUntil time.Duration // isOutbidUntil is the time until which this replica claims to be quicker than the peer.
+	chosenAt      time.Duration // chosenAt is the time of the last attempt to make way for the peer.
+
+	progress float64       // progress is the share of this leader's patience that the peer has used up.
+	aheadAt  time.Duration // aheadAt is when the peer was last ahead.
+	patience time.Duration // patience is what it was then.
 }
 
-// damageDelay returns the least delay that this replica offers. With damage, outbids finds it only just intolerable, for
-// a leader and a challenger alike. So one more gateway outweighs it.
-func (j *Judge) damageDelay(leads bool) time.Duration {
-	ofChallenger := j.links.TolerableDelay * 101 / 200
-	switch {
-	case !j.reach.IsDamaged:
-		return 0
-	case leads:
-		return 2 * ofChallenger
+func (j *Judge) forgetBids() {
+	j.nextAttempt = 0
+	for _, p := range j.links.all {
+		p.progress = 0
 	}
-	return ofChallenger
-}
-
-// outbids is the rule. It reports whether a challenger would deliver more than the leader, even with twice the delay
-// that the challenger has measured.
-func (j *Judge) outbids(challenger, leader offer) bool {
-	challenger.delay *= 2
-	return j.worth(challenger) > j.worth(leader)
-}
-
-// worth returns a number in proportion to the requests that an offer would answer in a second. Each gateway has a fixed
-// number in flight. Delays within the tolerable one are all alike.
-func (j *Judge) worth(o offer) float64 {
-	const withoutGateways = 0.01 // Such a leader still serves the other nodes.
-	if !o.isFit {
-		return 0
-	}
-	return max(float64(o.gateways), withoutGateways) / max(o.delay, j.links.TolerableDelay).Seconds()
-}
-
-// UpdateOffer measures this replica's offer, once in each tick. A follower is judged by its recent worst, and a leader as
-// it is now. diskDelay is for how long the oldest pending write has waited.
-func (j *Judge) UpdateOffer(leads bool, diskDelay, passed time.Duration) {
-	ownDisk := max(writesPerCommit*j.links.ownWrites.usual, diskDelay)
-	delay := min(max(j.links.answerTime(writesPerCommit), ownDisk)+j.reach.Delay, never)
-	if remembered := float64(j.offer.delay) * (1 - passed.Seconds()/offerMemory.Seconds()); !leads {
-		delay = max(delay, time.Duration(remembered))
-		j.outbidFor = 0
-	}
-	j.offer = offer{isFit: !j.isUnfit, gateways: uint64(j.reach.Gateways), delay: max(delay, j.damageDelay(leads))}
-	j.offer.toGateways, j.offer.isFavored = j.reach.RoundTrip, j.reach.IsFavored
-	j.offer.receipt = j.bidReceipt(leads)
-	j.diskDelay = diskDelay
 }
 
 // Stamp adds this replica's offer to an envelope that Links.Stamp has just completed.
 func (j *Judge) Stamp(p *Link, envelope *protocol.Raft) {
-	envelope.Gateways, envelope.DelayUs = j.offer.gateways, max(micros(j.offer.delay), 1)
-	envelope.ReceiptUs, envelope.ToGatewaysUs, envelope.Favored = micros(j.offer.receipt), micros(j.offer.toGateways), j.offer.isFavored
+	envelope.Gateways, envelope.DelayUs, envelope.ToGatewaysUs = j.offer.gateways, max(micros(j.offer.delay), 1), micros(j.offer.toGateways)
+	envelope.Favored, envelope.ShortOfCores = j.offer.isFavored, j.offer.isShortOfCores
 	envelope.Outbids = envelope.Unheard || p.sentAt < p.isOutbidUntil
 }
 
 // Hear records the offer in an envelope that Links.Hear has just been given.
 func (j *Judge) Hear(p *Link, envelope *protocol.Raft) {
-	p.offer = offer{isFit: envelope.CanLead, gateways: envelope.Gateways, delay: fromMicros(envelope.DelayUs)}
-	p.offer.receipt, p.offer.toGateways = fromMicros(envelope.ReceiptUs), fromMicros(envelope.ToGatewaysUs)
-	p.offer.isFavored, p.claimsMore = envelope.Favored, envelope.Outbids
-	if envelope.Leading && j.outbids(j.offer, p.offer) {
+	p.offer = offer{
+		isFit: envelope.CanLead, gateways: envelope.Gateways, delay: fromMicros(envelope.DelayUs),
+		toGateways: fromMicros(envelope.ToGatewaysUs), isFavored: envelope.Favored, isShortOfCores: envelope.ShortOfCores,
+	}
+	p.claimsMore = envelope.Outbids
+	if !envelope.Leading {
+		return
+	}
+	j.handicap.hearLeader(p.heardAt, p.offer.delay)
+	own := j.offer
+	own.delay = max(own.delay, j.latestCommit) // Floors rise late, and not at the same moment at all replicas.
+	if j.gain(own, p.offer) > 0 {
 		p.isOutbidUntil = p.heardAt + offerMemory
+	}
+}
+
+// gain returns by how much a challenger's receipts would be quicker than the leader's, or 0 if that is not clear.
+func (j *Judge) gain(challenger, leader offer) time.Duration {
+	quick, slow := challenger.delayBeside(leader), leader.delayBeside(challenger)
+	if slow <= j.links.TolerableDelay || !isClearlyQuicker(quick, slow) {
+		return 0
+	}
+	return slow - quick
+}
+
+// offerBeside returns this leader's offer without what a peer would suffer too, once it led.
+func (j *Judge) offerBeside(p *Link) offer {
+	own := j.offer
+	// No gateway is further away than it is by way of the peer. The rest is the wait behind the gateway's own frames.
+	own.delay -= max(own.toGateways-p.offer.toGateways-p.usualTrip.Value(), 0)
+	if own.isShortOfCores && p.offer.isShortOfCores {
+		own.delay -= flawDelay
+	}
+	if j.reach.IsOverloaded {
+		own.delay = max(own.delay-queueAllowance, stallsPerReceipt*j.reach.Stall)
+	}
+	return own
+}
+
+// patienceWith returns for how long a peer must keep its present offer to win the lead, or 0 if that offer wins nothing.
+func (j *Judge) patienceWith(p *Link) time.Duration {
+	own, peer := j.offerBeside(p), p.offer
+	if gain := j.gain(peer, own); gain > 0 && p.claimsMore {
+		return max(time.Duration(float64(longestPatience)*min(float64(smallGain)/float64(gain), 1)), shortestPatience)
+	}
+	// Half of the margin is left, so that the lead does not come back.
+	if peer.isFavored && !own.isFavored && peer.delayBeside(own) < own.delay*9/8+leastGain/2 {
+		return favorPatience
+	}
+	return 0
+}
+
+// advance lets time pass in which the peer is ahead with the given patience, or is not if that is 0. One quick sample holds
+// a floor down for floorMemory, so only a longer time counts against the peer, and trouble that keeps coming back adds up.
+func (b *bid) advance(now, passed, patience time.Duration) {
+	if patience > 0 {
+		b.aheadAt, b.patience = now, patience
+		b.progress = min(b.progress+float64(passed)/float64(patience), 1)
+	} else if b.progress > 0 && now-b.aheadAt > min(floorMemory, b.patience) {
+		b.progress = max(b.progress-float64(passed)/float64(b.patience), 0)
 	}
 }
 
@@ -171,51 +158,55 @@ type Ruling struct {
 	Evidence []any
 }
 
-// Rule returns a Ruling if this leader has been outbid for long enough, or else nil. It follows UpdateOffer. couldSucceed
-// reports whether a peer could take over at once.
+// Rule returns a Ruling once a peer has been ahead of this leader for long enough, or else nil. It follows UpdateOffer.
+// couldSucceed reports whether a peer could take over at once. The successor is the best of those that are ahead at that
+// time, so that the lead moves only once.
 func (j *Judge) Rule(passed time.Duration, couldSucceed func(id uint64) bool) *Ruling {
-	ruling := j.ruleOnFailure(passed, couldSucceed)
-	if ruling == nil {
-		ruling = j.ruleOnSpeed(passed, couldSucceed)
-	}
-	if ruling != nil {
-		ruling.StepsDown = j.links.answerTime(0) > j.links.TolerableDelay
-	}
-	return ruling
-}
-
-func (j *Judge) ruleOnFailure(passed time.Duration, couldSucceed func(id uint64) bool) *Ruling {
-	id, p := j.bestBidder(couldSucceed)
-	if p == nil && j.outbidFor >= 0 {
-		j.outbidFor = max(j.outbidFor-passed/2, 0)
-		return nil
-	}
-	if j.outbidFor += passed; j.outbidFor < patience || p == nil {
-		return nil
-	}
-	j.outbidFor = patience - handOverInterval
-	p.chosenAt = j.links.ran
-	if j.reach.Delay > j.links.TolerableDelay/2 { // A shortage of processors does not show in what a follower's receipt would take.
-		j.takeHandicap(j.reach.Delay)
-	}
-	return &Ruling{Successor: id, Evidence: []any{
-		"fit", j.offer.isFit, "gateways", j.offer.gateways, "roundTrip", j.links.answerTime(0),
-		"disk", max(j.links.ownWrites.usual, j.diskDelay), "gatewaysAndProcessors", j.reach.Delay,
-		"itsGateways", p.offer.gateways, "itsDelay", p.offer.delay,
-	}}
-}
-
-// bestBidder returns a peer that outbids this leader and can take over, or a nil link. A hand-over may fail, so the peer
-// that was chosen longest ago comes first, and then the one with the least delay.
-func (j *Judge) bestBidder(couldSucceed func(id uint64) bool) (bestID uint64, best *Link) {
-	for i, p := range j.links.all {
-		id := uint64(i + 1)
-		if !p.claimsMore || !j.outbids(p.offer, j.offer) || !couldSucceed(id) {
+	l := j.links
+	var best *Link
+	var bestID uint64
+	isDue := false
+	for i, p := range l.all {
+		id, patience := uint64(i+1), j.patienceWith(p)
+		if patience > 0 && !couldSucceed(id) {
+			patience = 0
+		}
+		if p.advance(l.ran, passed, patience); patience == 0 {
 			continue
 		}
-		if best == nil || cmp.Or(p.chosenAt-best.chosenAt, p.offer.delay-best.offer.delay) < 0 {
-			bestID, best = id, p
+		isDue = isDue || p.progress == 1
+		if best == nil || j.prefers(&p.bid, &best.bid) {
+			best, bestID = p, id
 		}
 	}
-	return bestID, best
+	if !isDue || l.ran < j.nextAttempt {
+		return nil
+	}
+	j.nextAttempt, best.chosenAt = l.ran+handOverInterval, l.ran
+	j.handicap.take(l.ran, j.offerBeside(best).delay)
+	return &Ruling{
+		Successor: bestID, IsByOrder: best.patience == favorPatience,
+		StepsDown: l.answerTime(0) > max(slowestHandOver, l.TolerableDelay),
+		Evidence: []any{
+			"receipt", j.offer.delay, "itsReceipt", best.offer.delay, "fit", j.offer.isFit,
+			"gateways", j.offer.gateways, "itsGateways", best.offer.gateways, "toGateways", j.reach.RoundTrip,
+			"roundTrip", l.answerTime(0), "disk", l.usualWrite.Value(), "lastCommit", j.latestCommit,
+			"stalls", j.reach.Stall, "shortOfCores", j.reach.IsShortOfCores, "damaged", j.reach.IsDamaged,
+		},
+	}
+}
+
+// prefers orders two successors. A hand-over may fail, so one that has just been tried comes last.
+func (j *Judge) prefers(b, other *bid) bool {
+	lastTry := func(b *bid) time.Duration { return max(b.chosenAt, j.links.ran-shortHandicap, 0) }
+	delay, otherDelay := b.offer.delayBeside(other.offer), other.offer.delayBeside(b.offer)
+	switch order := cmp.Compare(lastTry(b), lastTry(other)); {
+	case order != 0:
+		return order < 0
+	case b.offer.isFavored == other.offer.isFavored:
+		return delay < otherDelay
+	case b.offer.isFavored:
+		return !isClearlyQuicker(otherDelay, delay)
+	}
+	return isClearlyQuicker(delay, otherDelay)
 }
