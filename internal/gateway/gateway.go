@@ -132,6 +132,9 @@ func (g *gateway) Receive(now time.Time, from string, message any) {
 		g.feed.NoteNext(now, heartbeat.NextSequence)
 		g.lastHeartbeat.Store(&heardHeartbeat{Heartbeat: heartbeat, at: now, rules: g.node.Net.Current()})
 		g.noteRestarts()
+		if heartbeat.IsOutbid {
+			g.recovery.excuse(now)
+		}
 		if awaited := g.nextHeartbeat.Swap(nil); awaited != nil {
 			awaited.slots = g.Slots()
 			close(awaited.arrived)

@@ -478,6 +478,27 @@ func TestAFailoverIsNotOverloadButASlowLeaderIs(t *testing.T) {
 	m.wantServed("after the leader had recovered", clients, 20*time.Millisecond)
 }
 
+// Guarantees: G58.
+func TestNothingIsShedWhileASlowLeaderMakesWay(t *testing.T) {
+	t.Parallel()
+	for _, slow := range []int64{4, 10, 15} {
+		m := newLoadModel(t, 1)
+		clients := m.crowd(200, 1, 10, 1)
+		m.run(3*time.Second, clients)
+		m.capacity = slow
+		for since := 0; since < 1700; since += 25 {
+			if isOutbid := since >= 500; isOutbid {
+				m.gateways[0].waiting.standing.excusedAt = m.now
+			}
+			m.run(25*time.Millisecond, clients)
+			m.wantServed("behind the slow leader", clients, 2*time.Second)
+		}
+		m.capacity = servedEachMs
+		m.run(4*time.Second, clients)
+		m.wantServed("after the hand-over", clients, 2*time.Second)
+	}
+}
+
 // TestTheCapacityOutlastsTheLongestFailover gives one IP address a third of the full load of 40,000 requests a second,
 // and one connection from that IP address an eighth of that third. The rates assume that a request takes 1.6 units.
 func TestTheCapacityOutlastsTheLongestFailover(t *testing.T) {

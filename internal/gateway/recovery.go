@@ -108,6 +108,13 @@ func (q *recoveryQueue) end(now time.Time, units int64) (refused int64) {
 	return q.waiting.takeRefused()
 }
 
+// excuse records that the queue stands behind a leader which is about to make way.
+func (q *recoveryQueue) excuse(now time.Time) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting.standing.excusedAt = now
+}
+
 // allow lets requests leave the queue until that many units have left it in all. The caller must call allow every few
 // milliseconds, so that requests which become overdue meanwhile are refused.
 func (q *recoveryQueue) allow(now time.Time, units int64) {

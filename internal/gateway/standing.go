@@ -16,7 +16,8 @@ const (
 // together with what has left it and has no answer, so a change of the Forwarder's budget does not count.
 //
 // So a load that the network can serve is not refused, because its queue empties. The leader's longest pause does not
-// count, and so neither does a failover, whatever its length. See journal/standing-queue.md.
+// count, and so neither does a failover, whatever its length. Nor does the time in which a slow leader is about to make way.
+// See journal/standing-queue.md.
 type standing struct {
 	since time.Time
 	// answeredAt is when requests were last answered, and longestPause is the longest that none were, until then.
@@ -27,6 +28,8 @@ type standing struct {
 	ceiling float64
 	// refusedAt is when a request was last refused, and heldAt when a long queue last waited for the leader.
 	refusedAt, heldAt time.Time
+	// excusedAt is when the leader last said protocol.Heartbeat.IsOutbid.
+	excusedAt time.Time
 }
 
 // restartIfCalm is called while the queue is empty. That does not show that the load can be served if refusals have emptied
@@ -48,7 +51,7 @@ func (s *standing) age(now time.Time) time.Duration {
 	case now.Sub(s.answeredAt) > s.longestPause:
 		return 0
 	}
-	return now.Sub(s.since) - s.longestPause
+	return min(now.Sub(s.since)-s.longestPause, now.Sub(s.excusedAt))
 }
 
 // accept records that units have joined the queue, and brought the backlog to that size.

@@ -63,6 +63,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		Counter:         s.heartbeats.sent,
 		Leading:         s.Serving(),
 		HandsOver:       s.Replica.HandsOver(),
+		IsOutbid:        s.Replica.IsOutbid(),
 		Interval:        s.offer.Interval(s.now),
 		Log:             s.log.Era,
 		Held:            s.eras.Known().Held.Basis,

@@ -54,6 +54,8 @@ type Heartbeat struct {
 	RoundTripUs uint64 `pb:"480"`
 	// HandsOver says that the sender is passing the lead on, or has just done so.
 	HandsOver bool `pb:"481"`
+	// IsOutbid says that the sender will hand over within about a second, unless it gets quicker.
+	IsOutbid bool `pb:"610"`
 	// Applied is the last entry that the sender has applied. It is zero if the sender sets no Answer.Basis.
 	Applied Basis `pb:"164"`
 }

@@ -78,6 +78,9 @@ func (r *Replica) startHandOver(to uint64, extraTime time.Duration) {
 // HandsOver reports whether this replica has begun a hand-over, and the time for that is not up. It may have ended.
 func (r *Replica) HandsOver() bool { return r.clock() < r.handOverEnds }
 
+// IsOutbid reports whether this leader is clearly slower than a peer, and will make way if that goes on.
+func (r *Replica) IsOutbid() bool { return r.judge.IsOutbid() }
+
 // handOverTime returns how long a hand-over may take.
 func (r *Replica) handOverTime() time.Duration { return 2 * (r.ElectionTimeout + r.Timing().RoundTrip) }
 

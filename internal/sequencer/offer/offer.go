@@ -64,11 +64,11 @@ func (o *Meter) AddReading(reading Reading) { o.processors.add(reading) }
 func (o *Meter) Measure(now time.Time) *protocol.ChainStatusReport {
 	o.reach.advance(now, o.replica.Timing().Jitter)
 	gateways := o.reach.useful()
-	leads := o.replica.Leader() == o.self
+	leads, isOverloaded := o.replica.Leader() == o.self, o.reach.ran < o.reach.overloadedUntil
 	o.measured = &raftlog.Reach{
 		Gateways: len(gateways), IsShortOfCores: o.processors.isShort(leads), IsDamaged: disk.FoundDamage(),
-		RoundTrip: o.reach.usualRoundTrip(o.thatCount(gateways)), Stall: o.processors.stall(leads),
-		IsOverloaded: o.reach.ran < o.reach.overloadedUntil, IsFavored: o.isFavored(o.self),
+		RoundTrip: o.reach.usualRoundTrip(o.thatCount(gateways)), Stall: o.processors.stall(leads, isOverloaded),
+		IsOverloaded: isOverloaded, IsFavored: o.isFavored(o.self),
 	}
 	return &protocol.ChainStatusReport{UsedMillicores: uint64(1000 * o.processors.used)}
 }

@@ -30,8 +30,11 @@ func TestStallsCountAgainstALeaderOnlyWhileTheyGoOn(t *testing.T) {
 		{20, 0, 0}, {10, 0, 0}, {30, 10, 10}, {0, 0, 10}, {40, 0, 20},
 	} {
 		p.add(Reading{Stall: step.stall})
-		if p.stall(true) != step.asLeader || p.stall(false) != step.asFollower {
-			t.Errorf("after reading %d: %d as the leader and %d as a follower, want %+v", i, p.stall(true), p.stall(false), step)
+		if p.stall(true, false) != step.asLeader || p.stall(false, false) != step.asFollower {
+			t.Errorf("after reading %d: %d as the leader and %d as a follower, want %+v", i, p.stall(true, false), p.stall(false, false), step)
+		}
+		if got := p.stall(true, true); i >= stallReadings && got != step.stall {
+			t.Errorf("after reading %d: %d as an overloaded leader, want the latest", i, got)
 		}
 	}
 }

@@ -65,11 +65,14 @@ func (p *processors) isShort(leads bool) bool {
 	return most > followersShare
 }
 
-// stall returns the usual Reading.Stall. A noisy host stalls all replicas at random, so the measure favors the leader.
-func (p *processors) stall(leads bool) time.Duration {
+// stall returns the usual Reading.Stall. A noisy host stalls all replicas at random, so the measure favors the leader,
+// unless requests pile up behind it.
+func (p *processors) stall(leads, isOverloaded bool) time.Duration {
 	readings := p.readings
 	if len(readings) < stallReadings {
 		return 0
+	} else if leads && isOverloaded {
+		return readings[len(readings)-1].Stall
 	} else if leads {
 		readings = readings[len(readings)-stallReadings:]
 	}

@@ -218,10 +218,16 @@ func TestALeaderThatIsSlowMostOfTheTimeMakesWay(t *testing.T) {
 // Guarantees: G58.
 func TestTheSlowerALeaderIsTheSoonerItMakesWay(t *testing.T) {
 	t.Parallel()
-	for distance, within := range map[millis]millis{80: 1200, 150: 1200} {
+	for _, distance := range []millis{80, 150} {
 		s := newLoadedStory(t, 0)
-		s.setDistance(s.leader(config.Sequencer).node, distance)
-		s.expectMoves(1, within)
+		slow, hasWarned := s.leader(config.Sequencer), false
+		if slow.log.IsOutbid() {
+			t.Error("a healthy leader expects to make way")
+		}
+		s.setDistance(slow.node, distance)
+		if moves := s.countMoves(1200, func() { hasWarned = hasWarned || slow.log.IsOutbid() }); moves != 1 || !hasWarned {
+			t.Errorf("at a distance of %v, the lead has moved %d times; it was announced: %t", distance.duration(), moves, hasWarned)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package leadership
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -27,6 +28,8 @@ const (
 	// queueAllowance is how much of an overloaded leader's round trips and writes is put down to queues, which any leader
 	// would have. The rest counts, since a leader that is slow enough backs its gateways up at an ordinary load.
 	queueAllowance = 100 * time.Millisecond
+	// stallsWhileOverloaded hastens a leader that stalls and falls behind, since its queue grows with every stall.
+	stallsWhileOverloaded = 4
 	// handOverInterval is the least time between two attempts to make way, since nothing is proposed during one.
 	handOverInterval = time.Second
 	// offerMemory is about how long a follower remembers its own bad moments, and its leader's.
@@ -127,6 +130,9 @@ func (j *Judge) offerBeside(p *Link) offer {
 func (j *Judge) patienceWith(p *Link) time.Duration {
 	own, peer := j.offerBeside(p), p.offer
 	if gain := j.gain(peer, own); gain > 0 && p.claimsMore {
+		if j.reach.IsOverloaded {
+			gain += stallsWhileOverloaded * j.reach.Stall
+		}
 		return max(time.Duration(float64(longestPatience)*min(float64(smallGain)/float64(gain), 1)), shortestPatience)
 	}
 	// Half of the margin is left, so that the lead does not come back.
@@ -194,6 +200,13 @@ func (j *Judge) Rule(passed time.Duration, couldSucceed func(id uint64) bool) *R
 			"stalls", j.reach.Stall, "shortOfCores", j.reach.IsShortOfCores, "damaged", j.reach.IsDamaged,
 		},
 	}
+}
+
+// IsOutbid reports whether a quicker peer is using up this leader's patience.
+func (j *Judge) IsOutbid() bool {
+	return slices.ContainsFunc(j.links.all, func(p *Link) bool {
+		return p.aheadAt == j.links.ran && p.progress > 0 && p.progress < 1 && p.patience < favorPatience
+	})
 }
 
 // prefers orders two successors. A hand-over may fail, so one that has just been tried comes last.
