@@ -1,5 +1,8 @@
 # One judge of the leader
 
+This rule has since been merged into [the one for the quickest leader](quickest-leads.md#one-rule). The agreement of both replicas,
+the release of followers and the measure of processors remain.
+
 ## The problem
 
 Six mechanisms with 14 thresholds decided whether a leader that still runs must make way: it was deaf, lagging or on a

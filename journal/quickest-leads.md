@@ -27,10 +27,22 @@ formula. A leader is slower than its followers because it leads, and a noisy hos
 | Who has made way keeps its bad figure for 10 s, or a minute if it recovers within 600 ms. | That is the sign that leading made it slow, as a full link does. The lead then moves twice, and stays. | A pause that doubles with each move. It would miss the 3 s when one leader after another is slowed. |
 | A named zone counts only its own gateways, and wins ties. | By the triangle inequality, its healthy sequencer is then never slower than another, whatever the map. | A fixed bonus, which a large enough distance outweighs. |
 
-**The old rule stays beside the new one.** We had hoped to replace it. It must act within 150 ms on a leader that has lost its disk
-or its gateways, and so needs the last sample and the agreement of both replicas. The new one must see through noise, and so needs
-floors and time. They share the links' measurements, the offer and the hand-over. Settlement uses only the old one, since no receipt
-waits for it.
+That was the first version. The old rule stayed beside it, since we thought that a failure needs the last sample, and noise needs floors.
+
+## One rule
+
+Two rules had two measures, two patiences and two ways to choose a successor, and an independent check found
+[the gaps between them](runs/check-of-who-leads.md). Now there is one of each.
+
+| choice | why | what failed |
+| --- | --- | --- |
+| A commit counts by its floor, or by its latest time less 200 ms. | A stopped disk gives no samples. No noise that we have seen is as long. | A majority that was not heard made the floor infinite. When all links became slow, the followers heard that offer late, and won. |
+| Patience × gain is 60 ms·s, between 150 ms and 1.25 s. | A move costs about the same whatever it gains. The two ends are the two old rules. | |
+| Flaws are delays: 500 ms for damage or too few cores, 900 for a gateway. | They keep their order, and outweigh a handicap, which is at most 360. | The old delay for processors grew with their share, and would have moved the lead to the largest machine. Not built. |
+| Both replicas must agree, and the follower goes by its latest commit. | It replaces the patience that grew by a round trip. | By its floor, a follower won whenever all links grew longer together, since it has fewer samples, and its floor rises later. |
+| Over round trips of 250 ms the leader steps down. | A hand-over needs three of them. | With 450 ms, a leader whose lag came and went stayed for over 2 s. |
+| The leader tells its gateways that it is outbid, and they shed nothing meanwhile. | Only the leader knows that help is coming. | The gateway excused any queue with fewer answers and no more arrivals than before. That refused nothing either, but a lasting overload then had waits of 1.4 s after 4 s, where its test allows 250 ms. |
+| The cut-off ignores how long a failover would take. | Seals wait for it. The cut-off had jumped by 800 ms at 80 ms of distance. | |
 
 ## Gateways that limp
 
@@ -110,5 +122,3 @@ At 40,000 a second on 18 busy cores, three regions that are 30 ms apart had a p5
   clients left, came back, and left again. At 16 ms in every 20 they stayed away.
 - Clients leave all at once. On 18 busy cores one gateway served only 32,000 of 40,000 requests a second, and refused the rest, as it
   would after the other's death.
-- When a link suddenly gets 80 ms longer, the cut-offs move by most of a second. In 1 of 12 such faults, 4 requests that accepted only
-  the next block got `unavailable`.

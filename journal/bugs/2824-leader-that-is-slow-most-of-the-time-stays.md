@@ -1,10 +1,11 @@
 # 2824. A leader that is slow most of the time stays, if it has quick moments
 
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent check
 - **Kind:** slow or stopped
 - **Known issue:** A leader whose trouble lets up for a moment every second or so keeps the lead, although most requests are slow (G58).
 - **How it showed:** In the simulation, a leader was 60 ms away for 1 s in every 1.4 s, and still led after 24 s, among three sequencers and among five.
-- **Cause:** One quick sample holds a floor down for 400 ms, and time in which no peer is ahead counts twice. A second measure, over
-  several seconds, would see it. It must not act on a noisy host.
+- **Cause:** One quick sample holds a floor down for 400 ms, and time in which no peer is ahead counts twice.
+- **Fix:** The 400 ms for which a floor stays down no longer count against a peer, and the time after them counts once.
+- **Cost:** A quick moment in every 400 ms still hides a slow link, as it must hide noise.
 - **Test:** `TestALeaderThatIsSlowMostOfTheTimeMakesWay`.

@@ -60,8 +60,8 @@ type Tuning struct {
 	Election time.Duration `toml:"election"`
 	// LeadZone is the zone whose sequencer should lead while it is healthy. If it is empty, the quickest one leads.
 	LeadZone string `toml:"lead_zone,omitempty"`
-	// Cutoff is the least margin between a block's cut-off and its seal, not counting the chain's measured delay. The
-	// leader takes more while it measures that a failover would need it.
+	// Cutoff is the least margin between a block's cut-off and its seal, not counting the chain's measured delay. A
+	// failover that takes longer delays seals.
 	Cutoff time.Duration `toml:"cutoff"`
 	// LagLimit is the delay beyond which a chain gets no promises.
 	LagLimit time.Duration `toml:"lag_limit"`

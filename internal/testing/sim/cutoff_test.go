@@ -37,3 +37,22 @@ func TestTheLastPromiseOnAQuickChainOutlastsAnElectionOnSlowDisks(t *testing.T) 
 		s.expect("verdict alice", "oracle-1: honored")
 	}
 }
+
+// A request may be a second on its way, so a cut-off that jumps by most of that refuses those for the next block.
+//
+// Guarantees: G58.
+func TestASuddenDistanceMovesTheCutOffOnlyByWhatACommitNeeds(t *testing.T) {
+	t.Parallel()
+	s := newLoadedStory(t, 0)
+	leader, longest := s.sequencers[0], uint64(0)
+	leader.filterMessage = func(message any) any {
+		if m, isHeartbeat := message.(*protocol.Heartbeat); isHeartbeat && len(m.Slots) > 0 {
+			longest = max(longest, m.Slots[0].ClosedUntilMs-m.Slots[0].TimeMs)
+		}
+		return message
+	}
+	s.setDistance(leader.node, 80)
+	if s.runFor(1000); longest == 0 || longest > 750 {
+		t.Errorf("blocks closed up to %d ms before their seals", longest)
+	}
+}
