@@ -10,7 +10,7 @@ import (
 const (
 	// transitAllowance is how long a request may take into the book of a healthy network, with its blocks still counting from
 	// its arrival there. Without it, a calm network would refuse the requests that arrive just before a cut-off. It also
-	// covers a failover on a busy host. See journal/limits-by-any-clock.md.
+	// covers a slow leader until it has made way, and a failover on a busy host. See journal/limits-by-any-clock.md.
 	transitAllowance = time.Second
 	// maxHeartbeatGap is the time of ten heartbeats.
 	maxHeartbeatGap = 250 * time.Millisecond

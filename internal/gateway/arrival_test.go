@@ -10,7 +10,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/gateway/ethrpc"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -68,10 +67,9 @@ func TestARequestThatIsNotHeldCountsFromItsArrival(t *testing.T) {
 		}
 		return nil
 	}
-	if err := errors.Join(countsFrom(1001, 5), countsFrom(1, 6)); err != nil {
+	if err := errors.Join(countsFrom(1001, 5), countsFrom(1000, 6), countsFrom(1, 6)); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, 1333, func() error { return countsFrom(500, 5) })
 }
 
 func TestAStopOutlastsTheLongestCallOfTheSlowestChain(t *testing.T) {

@@ -1,6 +1,6 @@
 # 1333. A request for the next block only was executed in a later one
 
-- **State:** partly fixed
+- **State:** limit
 - **Found by:** an independent check
 - **Kind:** wrong answer
 - **Known issue:** Over plain JSON-RPC, a delay of up to 1 s that the gateway has not yet noticed can move
@@ -22,6 +22,11 @@
 - **Later:** Keelhaul's clients name an exact `max` in every request. An allowance of 300 ms broke G32 in failovers on a busy host.
   Without any allowance, a calm network refused 21 of 44,919 requests, and a rolling restart broke G30 in three runs of six.
   See [limits-by-any-clock.md](../limits-by-any-clock.md).
-- **What remains:** A request that arrives a moment before a cut-off cannot reach the book in time. So it must be either refused, against
-  G30 to G32, or counted from the next block. `maxBlocksAhead` does the second for at most 1 s, and `max` does the first.
-  Some allowance is needed, but nothing proves that it must be a whole second. One that grows only in a failover is untried.
+- **An allowance that grows only in a failover** cannot end it. Requests are as late behind a leader that is merely slow, before any
+  failover. With 300 ms, a leader that became 80 ms distant refused 11 of 49,842 requests in four such faults, and with 1 s none of about as many.
+  Behind one that is stopped 90% of the time, they wait for most of a second. G58 allows no refusal there.
+- **Limit:** `maxBlocksAhead` names no block and no time. Take two runs. In one, a client sends the request just after a cut-off. In the
+  other, it sends it before, and its own link delays it. Every node gets the same bytes at the same times, and so gives the same block.
+  That is the next one in the first run, and a later one in the second. To refuse both would refuse every such request. So any
+  implementation counts from some arrival after the call, and can only choose which. The gateway's would refuse whatever is under way at
+  a cut-off, against G30 to G32 and G58. Both clients name an exact `max`, and anyone else can.
