@@ -360,7 +360,7 @@ func TestNoPingVouchesForACursorThatLacksADeadLeadersLastLegs(t *testing.T) {
 			if r.dead || r.Replica.Term() == oldTerm {
 				continue
 			}
-			r.chains.Ping(r.now, r.leadership != nil, r.settlement.Height(), r.sequencers(), r.openSlot)
+			r.chains.Ping(r.now, chains.Turn{}, r.leadership != nil, r.settlement.Height(), r.sequencers(), r.openSlot)
 			last = *c.inFlight[len(c.inFlight)-r.chains.Count()].message.(*protocol.Ping)
 			if !last.Behind && last.CommitCursor != (protocol.Cursor{Block: open, Next: 1}) {
 				t.Fatalf("%s vouches for %+v", r.name, last.CommitCursor)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/internal/sequencer/chains"
 	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
 	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 	"github.com/keelhaul/keelhaul/promise"
@@ -14,11 +15,13 @@ import (
 // heartbeats says when a replica last did its periodic work.
 type heartbeats struct {
 	last, lastSlow time.Time
+	turns          chains.Turns
 	sent           uint64 // numbers the heartbeats to the gateways
 }
 
 // heartbeat does the work of one timing.HeartbeatInterval, and that of a timing.SlowHeartbeatInterval, if they have passed.
 func (s *Sequencer) heartbeat() {
+	s.pingChains()
 	if s.now.Sub(s.heartbeats.last) < timing.HeartbeatInterval {
 		return
 	}
@@ -32,8 +35,8 @@ func (s *Sequencer) heartbeat() {
 	report := s.windows.WithPeaks(s.now, s.offer.Measure(s.now))
 	s.chains.SendReport(s.now, report, slow)
 	s.witnesses.AskUnchecked()
-	s.streams.StreamGathered()
-	s.chains.Ping(s.now, leading, s.settlement.Height(), s.sequencers(), s.openSlot)
+	s.heartbeats.turns.Begin(s.now, s.chains.Count())
+	s.pingChains()
 	if slow || s.service != nil {
 		s.sendGatewayHeartbeats()
 	}
@@ -43,6 +46,14 @@ func (s *Sequencer) heartbeat() {
 	if slow {
 		s.heartbeats.lastSlow = s.now
 		s.sessions.Forget(s.now, s.host.Gateways())
+	}
+}
+
+// pingChains sends the chains whose turn has come their new legs, and a Ping.
+func (s *Sequencer) pingChains() {
+	for turn, isDue := s.heartbeats.turns.Take(s.now); isDue; turn, isDue = s.heartbeats.turns.Take(s.now) {
+		s.streams.StreamGathered(turn)
+		s.chains.Ping(s.now, turn, s.leadership != nil, s.settlement.Height(), s.sequencers(), s.openSlot)
 	}
 }
 

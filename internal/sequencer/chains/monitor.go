@@ -60,7 +60,7 @@ type Monitor struct {
 	offer protocol.ChainStatusReport // the last report, without its chains
 
 	firstPing      uint64 // the ID of each link's first ping
-	rounds         int    // counts the calls of ping
+	rounds         int    // counts the heartbeat intervals
 	disconnections uint64 // counts the news of chains' connections that have closed
 }
 
@@ -126,14 +126,19 @@ type progress struct {
 	at   time.Time
 }
 
-// Ping sends each chain a Ping. A follower lets the idle chains take turns. The leader cannot, because it would see
+// Ping sends a Ping to each chain of a turn. A follower lets the idle chains take turns. The leader cannot, because it would see
 // trouble later, and sell large penalties meanwhile (G14).
 func (cm *Monitor) Ping(
-	now time.Time, leading bool, settlementHeight uint64, sequencers *protocol.ReplicaList,
+	now time.Time, turn Turn, leading bool, settlementHeight uint64, sequencers *protocol.ReplicaList,
 	openSlot func(chain int) protocol.OpenSlot,
 ) {
-	cm.rounds++
+	if turn.number == 0 {
+		cm.rounds++
+	}
 	for i := range cm.book.Genesis().Running {
+		if !turn.Has(i) {
+			continue
+		}
 		c := &cm.links[i]
 		if !leading && (cm.rounds+i)%IdlePingRounds != 0 && cm.isIdle(now, i) {
 			for _, n := range c.nodes {

@@ -111,7 +111,7 @@ func (ls *Streams) StartLeading(now time.Time) {
 
 // StopLeading sends the legs that have gathered, and ends the streams of a leader.
 func (ls *Streams) StopLeading() {
-	ls.StreamGathered()
+	ls.StreamGathered(chains.Turn{})
 	ls.leading = false
 	for _, n := range ls.nodes {
 		n.stream.streaming = false
@@ -152,10 +152,12 @@ func (ls *Streams) StreamUrgent(now time.Time, withNewLegs admission.ChainSet, h
 	ls.hurried = 0
 }
 
-// StreamGathered sends all new legs. It must precede each Ping, which would otherwise measure their gathering.
-func (ls *Streams) StreamGathered() {
+// StreamGathered sends the new legs of some chains. It must precede each Ping, which would otherwise measure their gathering.
+func (ls *Streams) StreamGathered(turn chains.Turn) {
 	for chain := range ls.byChain {
-		ls.streamNewLegs(chain)
+		if turn.Has(chain) {
+			ls.streamNewLegs(chain)
+		}
 	}
 }
 
