@@ -33,8 +33,8 @@ func TestStallsCountAgainstALeaderOnlyWhileTheyGoOn(t *testing.T) {
 		if p.stall(true, false) != step.asLeader || p.stall(false, false) != step.asFollower {
 			t.Errorf("after reading %d: %d as the leader and %d as a follower, want %+v", i, p.stall(true, false), p.stall(false, false), step)
 		}
-		if got := p.stall(true, true); i >= stallReadings && got != step.stall {
-			t.Errorf("after reading %d: %d as an overloaded leader, want the latest", i, got)
+		if got := p.stall(true, true); got != []time.Duration{0, 10, 10, 0, 0}[i] {
+			t.Errorf("after reading %d: %d as an overloaded leader, want the less of the last two", i, got)
 		}
 	}
 }

@@ -65,19 +65,20 @@ func (p *processors) isShort(leads bool) bool {
 	return most > followersShare
 }
 
-// stall returns the usual Reading.Stall. A noisy host stalls all replicas at random, so the measure favors the leader,
-// unless requests pile up behind it.
+// stall returns the usual Reading.Stall. A noisy host stalls all replicas at random, so the measure favors the leader.
+// One behind which requests pile up needs a reading fewer.
 func (p *processors) stall(leads, isOverloaded bool) time.Duration {
-	readings := p.readings
-	if len(readings) < stallReadings {
+	readings, needed := p.readings, stallReadings
+	if leads && isOverloaded {
+		needed--
+	}
+	if len(readings) < needed {
 		return 0
-	} else if leads && isOverloaded {
-		return readings[len(readings)-1].Stall
 	} else if leads {
-		readings = readings[len(readings)-stallReadings:]
+		readings = readings[len(readings)-needed:]
 	}
 	sorted := slices.SortedFunc(slices.Values(readings), func(a, b Reading) int { return cmp.Compare(b.Stall, a.Stall) })
-	return sorted[stallReadings-1].Stall
+	return sorted[needed-1].Stall
 }
 
 // WatchProcessors gives take readings of the processor time until ctx ends, if the system tells it.

@@ -22,14 +22,14 @@ const (
 	// enough, and so on, down to shortestPatience. A gateway that starts or dies makes the offers differ for less than that.
 	longestPatience, shortestPatience = 1250 * time.Millisecond, 150 * time.Millisecond
 	smallGain                         = 48 * time.Millisecond
+	// largestStallGain keeps the patience for stalls at half a second or more, since a noisy host has long ones too.
+	largestStallGain = 120 * time.Millisecond
 	// favorPatience is for a favored peer that is only as quick.
 	favorPatience = 8 * longestPatience
 
 	// queueAllowance is how much of an overloaded leader's round trips and writes is put down to queues, which any leader
 	// would have. The rest counts, since a leader that is slow enough backs its gateways up at an ordinary load.
 	queueAllowance = 100 * time.Millisecond
-	// stallsWhileOverloaded hastens a leader that stalls and falls behind, since its queue grows with every stall.
-	stallsWhileOverloaded = 4
 	// handOverInterval is the least time between two attempts to make way, since nothing is proposed during one.
 	handOverInterval = time.Second
 	// offerMemory is about how long a follower remembers its own bad moments, and its leader's.
@@ -130,10 +130,12 @@ func (j *Judge) offerBeside(p *Link) offer {
 func (j *Judge) patienceWith(p *Link) time.Duration {
 	own, peer := j.offerBeside(p), p.offer
 	if gain := j.gain(peer, own); gain > 0 && p.claimsMore {
-		if j.reach.IsOverloaded {
-			gain += stallsWhileOverloaded * j.reach.Stall
+		stalls := stallsPerReceipt * j.reach.Stall
+		if gain = max(gain-stalls, 0); j.reach.IsOverloaded {
+			stalls *= 3 // Its queue grows with every stall.
 		}
-		return max(time.Duration(float64(longestPatience)*min(float64(smallGain)/float64(gain), 1)), shortestPatience)
+		gain = max(gain+min(stalls, largestStallGain), smallGain)
+		return max(time.Duration(float64(longestPatience)*float64(smallGain)/float64(gain)), shortestPatience)
 	}
 	// Half of the margin is left, so that the lead does not come back.
 	if peer.isFavored && !own.isFavored && peer.delayBeside(own) < own.delay*9/8+leastGain/2 {

@@ -42,6 +42,14 @@ func TestAnOverloadedLeaderMakesWayIfItStalls(t *testing.T) {
 	}
 }
 
+func TestOneLongStallDoesNotMoveTheLead(t *testing.T) {
+	j, _ := newRace(Reach{Stall: 100 * ms, IsOverloaded: true})
+	j.UpdateOffer(true, 0, 0)
+	if j.Rule(490*ms, isPeer) != nil || j.Rule(20*ms, isPeer) == nil {
+		t.Error("the patience is not half a second")
+	}
+}
+
 // Such a leader backs its gateways up at a load that any other would serve.
 //
 // Guarantees: G58.
