@@ -2,9 +2,6 @@
 
 - **State:** limit
 - **Found by:** an independent check
-- **Kind:** wrong answer
-- **Known issue:** Over plain JSON-RPC, a delay of up to 1 s that the gateway has not yet noticed can move
-  `maxBlocksAhead` on to later blocks. Both clients name exact blocks (G49).
 - **How it showed:** While a chain restarted, a bundle with `maxBlocksAhead: 1` was held for 2.7 s, and promised a block
   late.
 - **Cause:** The book counted from its own first sight of the request, whatever time it had spent in a hold, a failover

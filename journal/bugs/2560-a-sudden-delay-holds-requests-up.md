@@ -2,8 +2,6 @@
 
 - **State:** fixed
 - **Found by:** the simulation of the cores, after a change had moved its story by some milliseconds
-- **Kind:** slow or stopped
-- **Known issue:** If all links between the sequencers suddenly take 320 ms each way, the next receipt can take 3.2 s.
 - **How it showed:** `TestASuddenDelayOnAllLinksHoldsRequestsUpForAtMostThreeSeconds` plays one moment. Of 60 moments, 7 ms apart, about half
   leave a gap of 3.03 to 3.23 s, and one with a false frame 5.7 s. At `57d12d85` it was half too.
 - **Cause:** The first commit was late, and the leader placed its entries anew at once. The measured round trip rises gradually, and

@@ -2,9 +2,6 @@
 
 - **State:** fixed
 - **Found by:** a workload with the fault `distance`
-- **Kind:** slow or stopped
-- **Known issue:** If the leader's links suddenly get about 80 ms longer, a few requests with `maxBlocksAhead: 1` can get
-  `unavailable` before the lead has moved (G58).
 - **How it showed:** At 2,000 requests a second, 1 of 12 such faults refused 4 requests, about 400 ms after it began.
 - **Cause:** The book found that their blocks had closed on their way. A request has 1 s for that way, counted from the cut-off that its
   gateway last heard of. In the simulation, 80 ms of distance moved the cut-off from 322 to 1,133 ms within 300 ms: six round trips of a

@@ -2,9 +2,6 @@
 
 - **State:** fixed
 - **Found by:** an independent check
-- **Kind:** slow or stopped
-- **Known issue:** If all other sequencers have made way within the last minute, a slow leader can keep the lead for the rest of that
-  minute, although they have recovered (G58).
 - **How it showed:** In the simulation, two leaders in turn had a fault that ended as they made way. The third then got fsyncs of 30 ms, and stayed.
 - **Cause:** A recovery within 600 ms is taken for a sign that leading made the replica slow. A fault of about 2 s looks the same. That
   the successor was quick would tell the two apart, but not for a machine that alone is too weak to lead.

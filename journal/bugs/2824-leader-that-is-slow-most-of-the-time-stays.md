@@ -2,8 +2,6 @@
 
 - **State:** fixed
 - **Found by:** an independent check
-- **Kind:** slow or stopped
-- **Known issue:** A leader whose trouble lets up for a moment every second or so keeps the lead, although most requests are slow (G58).
 - **How it showed:** In the simulation, a leader was 60 ms away for 1 s in every 1.4 s, and still led after 24 s, among three sequencers and among five.
 - **Cause:** One quick sample holds a floor down for 400 ms, and time in which no peer is ahead counts twice.
 - **Fix:** The 400 ms for which a floor stays down no longer count against a peer, and the time after them counts once.

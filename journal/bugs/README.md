@@ -634,7 +634,7 @@ The command removes the last three from a bug that is no longer open.
 | 1330 | [A chain that was cut off from settlement answered `latest` without a final payment](1330-latest-is-older-than-the-final-block.md) | fixed |
 | 1331 | [A look-up went final, null, final while an oracle restarted](1331-look-up-null-while-the-archive-is-away.md) | fixed |
 | 1332 | [A successor gave null for inherited promises](1332-successor-denies-inherited-promises.md) | fixed |
-| 1333 | [A request for the next block only was executed in a later one](1333-a-request-for-the-next-block-only-was.md) | partly fixed |
+| 1333 | [A request for the next block only was executed in a later one](1333-a-request-for-the-next-block-only-was.md) | limit |
 | 1334 | [A waiting request with a first block lost its last](1334-a-waiting-request-with-a-first-block-lost.md) | fixed |
 | 1335 | [In the SDK, a second `outcome_unknown` had no `options`](1335-second-unknown-loses-options.md) | fixed |
 | 1336 | [`eth_sendBundle` ignored `revertingTxHashes` on an EVM chain](1336-bundle-that-permits-no-revert.md) | fixed |
@@ -1041,8 +1041,8 @@ The command removes the last three from a bug that is no longer open.
 | 2462 | [After an override, a team can stage splits that its surety does not repay](2462-staged-splits-after-an-override.md) | fixed |
 | 2463 | [`lost` says that every copy is damaged, while an oracle serves the block](2463-lost-although-an-oracle-has-it.md) | fixed |
 | 2464 | [A gap in an archive ends late claims for earlier blocks that it has](2464-a-gap-ends-earlier-late-claims.md) | fixed |
-| 2560 | [A sudden long delay between the sequencers can hold requests up for over 3 s](2560-a-sudden-delay-holds-requests-up.md) | open |
-| 2580 | [A link that suddenly gets longer refuses a few requests for the next block](2580-sudden-distance-refuses-next-block.md) | open |
+| 2560 | [A sudden long delay between the sequencers can hold requests up for over 3 s](2560-a-sudden-delay-holds-requests-up.md) | fixed |
+| 2580 | [A link that suddenly gets longer refuses a few requests for the next block](2580-sudden-distance-refuses-next-block.md) | fixed |
 | 2581 | [One gap of 413 ms at full load has no known cause](2581-unexplained-gap-after-a-distant-gateway.md) | open |
 | 2700 | [Tests gave other processes ports that anyone could take](2700-a-test-gave-away-a-port.md) | fixed |
 | 2720 | [A restart lifts the stop over lost history](2720-a-restart-lifts-the-stop-over-lost-history.md) | fixed |
@@ -1061,8 +1061,9 @@ The command removes the last three from a bug that is no longer open.
 | 2804 | [A restart puts off a payout that early results have seen](2804-a-restart-puts-off-a-payout-that-results-have-seen.md) | fixed |
 | 2820 | [A distant leader backs its gateways up, and then keeps the lead because they are backed up](2820-distant-leader-hides-behind-its-own-overload.md) | fixed |
 | 2821 | [A gateway that has just started or paused tells clients that the leader is 0 ms away](2821-new-gateway-seems-nearest.md) | fixed |
-| 2822 | [At full load, requests are refused until a distant leader has made way](2822-full-load-is-refused-until-a-distant-leader-makes-way.md) | open |
-| 2823 | [A slow leader stays while both others have a handicap](2823-handicaps-leave-a-slow-leader-no-successor.md) | open |
-| 2824 | [A leader that is slow most of the time stays, if it has quick moments](2824-leader-that-is-slow-most-of-the-time-stays.md) | open |
+| 2822 | [At full load, requests are refused until a distant leader has made way](2822-full-load-is-refused-until-a-distant-leader-makes-way.md) | fixed |
+| 2823 | [A slow leader stays while both others have a handicap](2823-handicaps-leave-a-slow-leader-no-successor.md) | fixed |
+| 2824 | [A leader that is slow most of the time stays, if it has quick moments](2824-leader-that-is-slow-most-of-the-time-stays.md) | fixed |
+| 2920 | [On very slow disks, one queued commit refuses all held requests](2920-very-slow-disks-refuse-after-a-queued-commit.md) | fixed |
 
 <!-- end of generated -->
