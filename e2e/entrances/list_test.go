@@ -96,8 +96,8 @@ var (
 	routePart  = regexp.MustCompile(`^([A-Z]+ )?/[\w{][\w/.{}$]*$`)
 )
 
-// notMethods are notifications, the start of two methods' names, a metric, and a name with which nodes probe.
-var notMethods = []string{"eth_subscription", "keelhaul_subscription", "eth_getBlockBy", "keelhaul_ready", "rpc.probe"}
+// notMethods are notifications, the start of two methods' names, a metric, a name with which nodes probe, and a method of remote signers.
+var notMethods = []string{"eth_subscription", "keelhaul_subscription", "eth_getBlockBy", "keelhaul_ready", "rpc.probe", "eth_signTypedData"}
 
 func TestEveryMethodAndRouteOfTheSourceIsListed(t *testing.T) {
 	listed := slices.Clone(notMethods)
