@@ -27,6 +27,12 @@ The event loop copies its list of batches only when a search waits, and at most 
 look-ups of receipts have. The gateway also names the oracles' height, and the sequencer waits up to 200 ms for that. Otherwise a client that had
 just seen a verdict would still find that promise open.
 
+## Times
+
+On a machine with a load of over 100, at 40,000 requests a second, the call took 48 ms for a sender with no promise (the median of 30). The
+busiest sender had 3,479 promises on 10 pages, which took 0.95 s (the median of 5). On an idle network the TypeScript client took 15 to 17 ms after its
+first call, and the command 52 ms. What the calls cost other requests was not measured on a quiet machine.
+
 ## Checked
 
 In the simulation of whole nodes, a reader lists some user's promises about once a second, through all faults. Each earlier receipt that is

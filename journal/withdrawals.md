@@ -44,6 +44,11 @@ The judge of [random recoveries](cashbook.md#the-judge) now makes a quarter of t
 none of 10,200 recoveries failed. They had about 56,000 withdrawals, of which 5,900 were undone and 1,900 known only to a chain. In 1,800
 cases the operator paid for an undone one that was spent, which needs lost final blocks.
 
+## Times
+
+On a local network with slots of 2 s, `keelhaul withdraw --wait` took 1.9 to 2.1 s on both kinds of chain (four runs), and 62 ms without `--wait`.
+The TypeScript client had its receipt after about 20 ms, and the credit after 1.9 to 3.3 s. That is the wait for the block to become final.
+
 ## Wrong guesses
 
 - The first draft credited withdrawals after closed chains had begun to return their balances. One in a chain's last promised block would

@@ -263,6 +263,12 @@ func (s *settlementClient) show(ctx context.Context) error {
 	var chains []struct {
 		Name          string
 		Surety, Stray *hexutil.Big
+		Held          []struct {
+			TxHash   common.Hash
+			From     common.Address
+			Rest     hexutil.Big
+			Promised bool
+		}
 	}
 	if err := s.call(ctx, &chains, "keelhaul_getTransit"); err != nil {
 		return err
@@ -273,6 +279,10 @@ func (s *settlementClient) show(ctx context.Context) error {
 		}
 		if chain.Stray != nil {
 			printAmount("to refund on "+chain.Name, chain.Stray)
+		}
+		for _, w := range chain.Held {
+			doubt := map[bool]string{false: "; the record saw no promise for it, so the chain may have forged it"}[w.Promised]
+			fmt.Printf("  %s ether were held of the withdrawal %s of %s%s\n", inEther(w.Rest.ToInt()), w.TxHash, w.From, doubt)
 		}
 	}
 	fmt.Printf("%-15s %s\n", "operator", s.operatorOf(&c))

@@ -44,6 +44,8 @@ type chainExit struct {
 type exitStatus struct {
 	Name, Exit                                string
 	Supply, PaidIn, Pending, Deposited, Stray hexutil.U256
+	// Withdrawing is in the vault for waiting withdrawals. What is left of it when the chain returns its balances becomes stray.
+	Withdrawing hexutil.U256
 	// Returned is what earlier runs have stated, and Supply leaves out. Uncredited counts the balances on their way to the ledger.
 	Returned     hexutil.U256
 	Uncredited   hexutil.Uint64
@@ -82,7 +84,7 @@ func (e *chainExit) check(ctx context.Context) error {
 }
 
 // checkSince checks the balances of a chain that is not at rest. The follower's block is later than the status, so the
-// supply there may be higher by the payouts in between, and lower by the deposits.
+// supply there may be higher by the payouts in between, and lower by the deposits and withdrawals.
 func (e *chainExit) checkSince(ctx context.Context, earlier *exitStatus) error {
 	now, err := e.status(ctx)
 	if err != nil {
@@ -91,6 +93,7 @@ func (e *chainExit) checkSince(ctx context.Context, earlier *exitStatus) error {
 	most := uint256.Int(earlier.Supply)
 	most.Add(&most, new(excess(now.PaidIn, earlier.PaidIn))).Add(&most, (*uint256.Int)(&now.Pending))
 	least := excess(uint256.Int(earlier.Supply), excess(now.Deposited, earlier.Deposited))
+	least = excess(least, uint256.Int(now.Withdrawing))
 	_, err = e.balancesWithin(ctx, earlier, least, most)
 	return err
 }

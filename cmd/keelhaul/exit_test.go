@@ -90,6 +90,16 @@ func TestAPayoutDuringTheCheckOfALeavingChainIsNoLoss(t *testing.T) {
 	}
 }
 
+func TestAWaitingWithdrawalKeepsNoChainFromClosing(t *testing.T) {
+	e := newExit(t, exitStatus{Withdrawing: hexutil.U256{50}})
+	e.mayAbandon.SetUint64(7)
+	for supply, isExplained := range map[uint64]bool{157: true, 158: false} {
+		if err := e.checkSince(t.Context(), &exitStatus{Supply: hexutil.U256{supply}}); (err == nil) != isExplained {
+			t.Errorf("with a supply of %d: %v", supply, err)
+		}
+	}
+}
+
 func TestNoCommandWaitsForTheBlocksOfAnEmptiedChain(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

@@ -43,6 +43,22 @@ func (l *life) audit() {
 	})
 }
 
+// checkOpenPromises checks that the last receipt, which is Alice's, is among her open promises unless it has a verdict.
+func (l *life) checkOpenPromises() {
+	last := l.receipts[len(l.receipts)-1].Receipt
+	l.try("the open promises are listed", func(ctx context.Context) error {
+		open, err := l.client.OpenPromises(ctx, alice.address)
+		if err != nil || slices.ContainsFunc(open.Receipts, func(r *promise.Receipt) bool { return r.Promise.Hash() == last.Promise.Hash() }) {
+			return err
+		}
+		verdict, err := l.client.Verdict(ctx, last)
+		if err == nil && verdict.Status != client.Honored {
+			return fmt.Errorf("%w: promise %d is %s, and not listed", errWrong, last.Promise.Sequence, verdict.Status)
+		}
+		return err
+	})
+}
+
 // checkVerdict waits for a verdict. A successor need not inherit one whose claim window had closed, but must then say so.
 func (l *life) checkVerdict(ctx context.Context, r held) error {
 	n := l.client.Network()

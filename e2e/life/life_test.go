@@ -61,6 +61,7 @@ func TestLife(t *testing.T) {
 		{"another penalty", l.claimPenalty},
 		{"payouts", l.payOutEverywhere},
 		{"withdrawals", func() { l.withdraw()() }},
+		{"a new key of the operator", l.replaceOperator},
 		{"another rotated key", l.rotateKey},
 		{"pruning", l.awaitPruning},
 		{"a member and a sequencer that move after pruning", func() { l.moveNode("settlement-2"); l.moveNode("sequencer-2") }},

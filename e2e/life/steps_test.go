@@ -8,9 +8,12 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"syscall"
+	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
@@ -100,6 +103,16 @@ func (l *life) rotateKey() {
 	l.Start()
 }
 
+// replaceOperator gives the operator a new key. Nobody trades until the fees go to that, so the books know whose they are.
+func (l *life) replaceOperator() {
+	const notice = 3 * time.Second
+	l.audit()
+	fresh := regexp.MustCompile(`0x\w{40}`).FindString(l.Run("key operator"))
+	l.Run("admin set-operator", fresh)
+	l.operator = common.HexToAddress(fresh)
+	time.Sleep(notice)
+}
+
 func (l *life) upgrade() {
 	l.Binary = harness.Binary
 	for _, role := range []config.Role{config.Gateway, config.Sequencer, config.Settlement, config.Oracle, config.ChainRole} {
@@ -140,6 +153,7 @@ func (l *life) awaitPruning() {
 func (l *life) loseEachHost() {
 	waitForWithdrawals := l.withdraw()
 	l.Kill("gateway-2", "sequencer-1", "settlement-1", "ferrow.standby", "quay", "quay.engine")
+	l.checkOpenPromises()
 	waitForWithdrawals()
 	l.tradeToVerdict()
 	l.Start()

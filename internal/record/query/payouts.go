@@ -106,7 +106,10 @@ func (q *Service) getTransit(ctx context.Context, p jsonrpc.Params) (any, error)
 				chains[i]["returned"], chains[i]["uncredited"] = wei(c.Exit.Returned), quantity(c.Uncredited())
 			}
 			if stray := s.Transit.Refundable(s.Rules(), i); !stray.IsZero() {
-				chains[i]["stray"] = wei(stray)
+				chains[i]["stray"], chains[i]["held"] = wei(stray), describeHeld(c)
+			}
+			if c.Book != nil && len(c.Book.Withdrawals.Waiting) > 0 {
+				chains[i]["withdrawing"] = wei(c.Book.Withdrawals.WaitingSum())
 			}
 			if c.Surety != nil {
 				chains[i]["surety"], chains[i]["guarantor"] = wei(c.Surety.Amount), c.Surety.Guarantor

@@ -68,3 +68,20 @@ func describeWithdrawal(w *transit.Withdrawal, status string) object {
 		"credited": wei(w.Credited), "status": status,
 	}
 }
+
+// maxHeld is how many held withdrawals of a chain keelhaul_getTransit lists.
+const maxHeld = 1024
+
+// describeHeld returns a chain's latest withdrawals that have left stray ether, so that the operator knows whom to refund.
+func describeHeld(c *transit.Chain) []object {
+	held := []object{}
+	if c.Book == nil {
+		return held
+	}
+	for w := range c.Book.Withdrawals.Logged() {
+		if w.Credited != w.Amount && len(held) < maxHeld {
+			held = append(held, object{"txHash": w.TxHash, "from": w.From, "rest": wei(w.Rest()), "promised": w.PromiseBy == 0})
+		}
+	}
+	return held
+}
