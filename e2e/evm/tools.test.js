@@ -87,9 +87,10 @@ describe('the tools of an EVM chain', { concurrency: true }, () => {
       assert.equal((await ask('debug_traceCall', call(401n), tag, callTracer)).error, 'execution reverted')
       const blocks = await ask('eth_simulateV1', { blockStateCalls: [{ calls: [call(400n)] }, { calls: [call(1n)] }] }, tag)
       assert.deepEqual(blocks.map(({ calls }) => calls[0].status), ['0x1', '0x0'])
-      const { results, totalGasUsed } = await ask('eth_callBundle', { txs, stateBlockNumber: tag })
+      const { results, totalGasUsed, loggedBy } = await ask('eth_callBundle', { txs, stateBlockNumber: tag })
       assert.deepEqual(results.map(({ error }) => error), [undefined, 'execution reverted'])
       assert.equal(decodeErrorResult({ abi: Token.abi, data: results[1].revert }).errorName, 'ERC20InsufficientBalance')
+      assert.deepEqual(loggedBy, [transfer(0n).to.toLowerCase()])
       assert.equal(totalGasUsed, results[0].gasUsed + results[1].gasUsed)
     }
     await check('pending')

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -93,6 +94,11 @@ func (r *Reads) TryBundle(ctx context.Context, order engineapi.BundleTrial) (*ap
 		}
 		tried.Results, hashes, tried.TotalGasUsed = append(tried.Results, tx), append(hashes, tx.TxHash), tried.TotalGasUsed+tx.GasUsed
 		fees.Add(fees, tips)
+		for _, log := range t.state.GetLogs(tx.TxHash, 0, common.Hash{}, 0) {
+			if len(tried.LoggedBy) < api.MaxLoggers && !slices.Contains(tried.LoggedBy, log.Address) {
+				tried.LoggedBy = append(tried.LoggedBy, log.Address)
+			}
+		}
 		if bytes += len(*cmp.Or(tx.Value, &tx.RevertData)); bytes > engineapi.MaxToolBytes {
 			return nil, errTooMuchData
 		}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/valyala/fastjson"
 
@@ -28,11 +29,13 @@ import (
 // still holds. Otherwise it is tried again. Even a request whose trial has failed goes to the book, which may have its earlier
 // promise, or a better reason to refuse it. journal/must-succeed.md has the options and the figures.
 
-// watches has, for each demand, what each of its trials watches. Only WatchAll guards against a rival who reaches the same contracts by a way
-// of its own, but a busy chain lets no such trial pass, and a busy contract none with WatchRecipients. The last is for a block that closes.
+// watches has, for each demand, what each of its trials watches. Only WatchAll sees every rival, but a busy chain lets no such trial pass. Nor
+// does a busy token let one pass with WatchContracts, or a busy router with WatchRecipients. The last is for a block that closes.
 var watches = map[protocol.Demand][]protocol.Watch{
-	protocol.MustSucceed:        {protocol.WatchAll, protocol.WatchAll, protocol.WatchRecipients, protocol.WatchNone, protocol.WatchNone},
-	protocol.MustSucceedExactly: slices.Repeat([]protocol.Watch{protocol.WatchAll}, 5),
+	protocol.MustSucceed: {
+		protocol.WatchAll, protocol.WatchAll, protocol.WatchContracts, protocol.WatchRecipients, protocol.WatchNone, protocol.WatchNone,
+	},
+	protocol.MustSucceedExactly: slices.Repeat([]protocol.Watch{protocol.WatchAll}, 6),
 }
 
 const (
@@ -54,7 +57,7 @@ func (h *heardHeartbeat) watchesFor(demand protocol.Demand, chains []int) []prot
 	}
 	all := watches[demand]
 	if demand == protocol.MustSucceed && slices.ContainsFunc(chains, isBusy) {
-		return all[slices.Index(all, protocol.WatchRecipients):]
+		return all[slices.Index(all, protocol.WatchContracts):]
 	}
 	return all
 }
@@ -228,7 +231,7 @@ func (o *outdatedTrial) Unwrap() error { return o.error }
 
 // forwardCopy forwards a request that is in the backlog, and waits for its answer.
 func (g *gateway) forwardCopy(p *pendingRequest) (result any, err error) {
-	const trialBytes = 40 // for each chain
+	const trialBytes = 40 + protocol.MaxTriedContracts*common.AddressLength // for each chain
 	answered, sent := make(chan struct{}), *p
 	sent.data, sent.hints, sent.size = nil, nil, p.size+trialBytes*(1+len(p.request.Trial.Chains))
 	sent.reply = func(answer any, failure error) {
@@ -308,6 +311,7 @@ func (g *gateway) tryAfter(
 	}
 	tried := protocol.TriedChain{ChainID: rules.ChainID, Block: promise.BlockNumber(bundle.BlockNumber)}
 	tried.After = protocol.Cursor{Block: promise.BlockNumber(bundle.StateBlockNumber), Next: promise.Position(*bundle.StateLegs)}
+	tried.Contracts = bundle.LoggedBy[:min(len(bundle.LoggedBy), protocol.MaxTriedContracts)]
 	for i, tx := range bundle.Results {
 		if tx.Error != "" {
 			const maxRevertBytes = api.MaxResultBytes / 2

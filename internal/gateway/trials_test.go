@@ -16,7 +16,7 @@ func TestOnlyALikelyRequestOnABusyChainSkipsTheExactTrials(t *testing.T) {
 		want      protocol.Watch
 	}{
 		"a quiet chain":          {protocol.MustSucceed, 9, 100, 1000, protocol.WatchAll},
-		"a busy chain":           {protocol.MustSucceed, 9, 900, 1000, protocol.WatchRecipients},
+		"a busy chain":           {protocol.MustSucceed, 9, 900, 1000, protocol.WatchContracts},
 		"a bundle in a new slot": {protocol.MustSucceed, 9, 16, 1, protocol.WatchAll},
 		"a full block before":    {protocol.MustSucceed, 8, 900, 1000, protocol.WatchAll},
 		"an exact request":       {protocol.MustSucceedExactly, 9, 900, 1000, protocol.WatchAll},

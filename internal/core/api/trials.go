@@ -18,7 +18,12 @@ type TriedBundle struct {
 	StateLegs        *uint32 `json:"stateLegs,omitzero"`
 	// BlockNumber is the block in which the bundle has run.
 	BlockNumber uint64 `json:"blockNumber"`
+	// LoggedBy has the first contracts that have logged something, up to MaxLoggers.
+	LoggedBy []common.Address `json:"loggedBy,omitempty"`
 }
+
+// MaxLoggers bounds TriedBundle.LoggedBy.
+const MaxLoggers = 64
 
 // CoinbasePayments is what some transactions have paid the coinbase: in all, as tips, and otherwise.
 type CoinbasePayments struct {

@@ -3,6 +3,8 @@ package protocol
 import (
 	"math"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -35,6 +37,7 @@ type Watch uint8
 // These are the watches.
 const (
 	WatchAll        Watch = iota
+	WatchContracts        // those of WatchRecipients, and the legs that name one of TriedChain.Contracts anywhere
 	WatchRecipients       // the legs that have the recipient of one of the request's own
 	WatchNone
 )
@@ -46,14 +49,22 @@ type TriedChain struct {
 	After Cursor
 	// Block is the one in which the legs ran.
 	Block promise.BlockNumber
+	// Contracts are the first that have logged something, such as a pool and its tokens.
+	Contracts []common.Address
 }
+
+// MaxTriedContracts bounds TriedChain.Contracts.
+const MaxTriedContracts = 8
 
 func appendTrial(b []byte, t *Trial) []byte {
 	b = wire.AppendUint(wire.AppendUint(b, flagIf(t.HasFailed, 1)), uint64(t.Watches))
 	b = wire.AppendUint(b, uint64(len(t.Chains)))
 	for _, c := range t.Chains {
-		for _, n := range [...]uint64{c.ChainID, uint64(c.After.Block), uint64(c.After.Next), uint64(c.Block)} {
+		for _, n := range [...]uint64{c.ChainID, uint64(c.After.Block), uint64(c.After.Next), uint64(c.Block), uint64(len(c.Contracts))} {
 			b = wire.AppendUint(b, n)
+		}
+		for _, address := range c.Contracts {
+			b = append(b, address[:]...)
 		}
 	}
 	return b
@@ -62,11 +73,15 @@ func appendTrial(b []byte, t *Trial) []byte {
 func readTrial(in *wire.Reader) *Trial {
 	t := &Trial{HasFailed: readFlag(in), Watches: Watch(in.UpTo(uint64(WatchNone)))}
 	for range in.UpTo(promise.MaxLegs) {
-		t.Chains = append(t.Chains, TriedChain{
+		c := TriedChain{
 			ChainID: in.Uint(),
 			After:   Cursor{promise.BlockNumber(in.Uint()), promise.Position(in.UpTo(math.MaxUint32))},
 			Block:   promise.BlockNumber(in.Uint()),
-		})
+		}
+		for range in.UpTo(MaxTriedContracts) {
+			c.Contracts = append(c.Contracts, in.Address())
+		}
+		t.Chains = append(t.Chains, c)
 	}
 	return t
 }

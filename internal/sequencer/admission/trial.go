@@ -1,15 +1,18 @@
 package admission
 
 import (
+	"bytes"
 	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 )
 
-// maxLegsAfterTrial is how many legs the book looks at for one chain of a trial. If more have come since, the trial is outdated.
-const maxLegsAfterTrial = 256
+// The book looks at this many legs and bytes for one chain of a trial. If more have come since, the trial is outdated.
+const maxLegsAfterTrial, maxBytesAfterTrial = 256, 32 << 10
 
 // checkTrial refuses a request that check has planned, if its protocol.Trial has failed or no longer holds. With Contended, the
 // decision's Number is the block that the legs would have got on that chain. No request has a trial before Rules11.
@@ -23,31 +26,39 @@ func (b *Book) checkTrial(r *protocol.Request) Decision {
 			return Decision{Refusal: refusal.Malformed}
 		}
 		planned := &b.plan.legs[leg]
-		if planned.block != tried.Block || !b.chains[planned.chain].isUndisturbedAfter(tried.After, r) {
+		if planned.block != tried.Block || !b.chains[planned.chain].isUndisturbedSince(&tried, r) {
 			return Decision{Refusal: refusal.Contended, Chain: uint8(planned.chain), Number: uint64(planned.block)}
 		}
 	}
 	return Decision{}
 }
 
-// isUndisturbedAfter reports whether the chain has all legs before a cursor, and none after it that a request's trial watches.
-func (c *chain) isUndisturbedAfter(cursor protocol.Cursor, r *protocol.Request) bool {
+// isUndisturbedSince reports whether the chain has all legs that a request was tried after, and no later one that its trial watches.
+func (c *chain) isUndisturbedSince(tried *protocol.TriedChain, r *protocol.Request) bool {
+	cursor, watches := tried.After, r.Trial.Watches
 	if first := c.block(cursor.Block); cursor.Block <= c.Final || cursor.Next > 0 && (first == nil || first.legs.count < cursor.Next) {
 		return false
 	}
-	if r.Trial.Watches == protocol.WatchNone {
-		return true
+	var legs, searched int
+	isWatched := func(l *leg) bool {
+		isRecipient := func(tx ethtx.Tx) bool { return tx.ChainID == c.ChainID && tx.To == l.to }
+		if legs++; watches == protocol.WatchAll || legs > maxLegsAfterTrial || slices.ContainsFunc(r.Txs, isRecipient) {
+			return true
+		}
+		if watches != protocol.WatchContracts || len(tried.Contracts) == 0 {
+			return false
+		}
+		isNamed := func(contract common.Address) bool { return bytes.Contains(l.raw, contract[:]) }
+		searched += len(l.raw)
+		return searched > maxBytesAfterTrial || slices.ContainsFunc(tried.Contracts, isNamed)
 	}
-	later := 0
 	for _, b := range c.blocks {
 		position := cursor.Next
 		if b.Number > cursor.Block {
 			position = 0
 		}
-		for ; b.Number >= cursor.Block && position < b.legs.count; position++ {
-			to := b.legs.at(position).to
-			isWatched := slices.ContainsFunc(r.Txs, func(tx ethtx.Tx) bool { return tx.ChainID == c.ChainID && tx.To == to })
-			if later++; isWatched || r.Trial.Watches == protocol.WatchAll || later > maxLegsAfterTrial {
+		for ; watches != protocol.WatchNone && b.Number >= cursor.Block && position < b.legs.count; position++ {
+			if isWatched(b.legs.at(position)) {
 				return false
 			}
 		}

@@ -3,6 +3,8 @@ package admission
 import (
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -11,7 +13,7 @@ import (
 
 // Guarantees: G61.
 func TestATrialHoldsOnlyWhileNoWatchedLegHasComeSince(t *testing.T) {
-	const pool, other = 7, 8
+	const pool, other, token = 7, 8, 9
 	for name, c := range map[string]struct {
 		since   []byte // the recipients of the legs after the trial
 		watches protocol.Watch
@@ -25,6 +27,9 @@ func TestATrialHoldsOnlyWhileNoWatchedLegHasComeSince(t *testing.T) {
 		"a leg for the same":          {[]byte{other, pool}, protocol.WatchRecipients, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.Contended},
 		"the same, unwatched":         {[]byte{pool}, protocol.WatchNone, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.None},
 		"another block, unwatched":    {nil, protocol.WatchNone, protocol.Cursor{Block: 5, Next: 1}, 6, refusal.Contended},
+		"a leg that names a contract": {[]byte{other, token}, protocol.WatchContracts, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.Contended},
+		"that leg, unwatched":         {[]byte{token}, protocol.WatchRecipients, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.None},
+		"a leg that names none":       {[]byte{other}, protocol.WatchContracts, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.None},
 		"one in a later block":        {nil, protocol.WatchRecipients, protocol.Cursor{Block: 4}, 5, refusal.Contended},
 		"too many to look at":         {make([]byte, maxLegsAfterTrial+1), protocol.WatchRecipients, protocol.Cursor{Block: 5, Next: 1}, 5, refusal.Contended},
 		"another block":               {nil, protocol.WatchRecipients, protocol.Cursor{Block: 5, Next: 1}, 6, refusal.Contended},
@@ -37,7 +42,7 @@ func TestATrialHoldsOnlyWhileNoWatchedLegHasComeSince(t *testing.T) {
 			}
 			r.promised(spend{chain: quay, from: 1, to: pool})
 			request := r.request(spend{from: 2, to: pool}, spend{chain: quay, from: 2, to: other})
-			tried := protocol.TriedChain{ChainID: r.genesis.Chains[ferrow].ChainID, After: c.after, Block: c.block}
+			tried := protocol.TriedChain{ChainID: r.genesis.Chains[ferrow].ChainID, After: c.after, Block: c.block, Contracts: []common.Address{{0xee, 0xee}, {token}}}
 			request.Trial = &protocol.Trial{Watches: c.watches, Chains: []protocol.TriedChain{tried}}
 			if c.want == refusal.None {
 				if d := r.ask(request); d.Batch == nil {
