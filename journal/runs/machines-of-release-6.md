@@ -9,3 +9,20 @@ It also keeps its page cache when a node is killed. So only separate machines ca
 2. Are memory, disk, verdicts and latency flat for an hour at 100,000 a second, with 30 million accounts?
 3. What share of a surge of 300,000 a second is served when the leader dies in it?
 4. Does a loss of power, of one zone and of all, lose no receipt now that receipts leave at the commit?
+
+## The first set: the ceiling
+
+Twenty machines for 8 minutes: sequencers with 8 cores, five gateways with 5, and members, chains and six generators with 4. They are
+of [the same kind as before](../machines.md#the-machines). Their hosts withheld about a fifth of the time, and up to 3.5 cores of a sequencer. Bare TCP carried
+155 MB/s to one machine, and 450 to five. Each run had steady.json's mix for 12 to 15 s. The audits of release 6 were clean; release 5's run was not audited.
+
+| build | offered | served | p50, p99 of the receipts, ms |
+| --- | --- | --- | --- |
+| the floor | 100,000 | all | 21 to 61; 152 to 654, by generator |
+| `f07665fc` | 40,000 | all | 31; 139 |
+| `f07665fc` | 100,000 | **56,000** | 423; 1,081 |
+| `f07665fc` | 100,000 | **53,000** | 451; 1,053 |
+| release 5 | 100,000 | 62,000, rising to about 85,000 | about 250; 420 to 1,100 |
+
+So deleting the second path did lower the ceiling on such links. The leader sent 2,260 bytes a request, and used 2.5 cores at most. Replication took
+85 ms, so each entry was too slow to be its own permit, and paid 39 ms more.
