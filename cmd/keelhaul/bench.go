@@ -124,6 +124,7 @@ func (c *benchCmd) runLocal(ctx context.Context, o bench.Options) (err error) {
 		},
 		Tuning: func(t *config.Tuning) {
 			config.Rate(o.Workload.PeakRate()).SizeLoadTest(t)
+			t.MaxAccounts = max(t.MaxAccounts, o.Workload.Rows())
 			t.LeadZone = o.Workload.Network.LeadZone
 		},
 		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),

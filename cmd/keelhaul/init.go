@@ -122,6 +122,7 @@ func (c *initCmd) size(g *genesis.Genesis, tuning *config.Tuning) error {
 		}
 		w.Shape(g)
 		rate = config.Rate(w.PeakRate())
+		tuning.MaxAccounts = max(tuning.MaxAccounts, w.Rows())
 	}
 	if err := devnet.UseEVM(g, c.EVM); err != nil {
 		return err

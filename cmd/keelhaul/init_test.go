@@ -73,6 +73,7 @@ func TestARateSetsEverySizeThatItNeeds(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	want.MaxAccounts = 6 * 30_000_000
 	if want.Limits = surge.Tuning.Limits; surge.Tuning != want || want.Limits.ConnectionRate != 30_000 {
 		t.Errorf("the tuning of surge.json is %+v", surge.Tuning)
 	}

@@ -26,3 +26,22 @@ of [the same kind as before](../machines.md#the-machines). Their hosts withheld 
 
 So deleting the second path did lower the ceiling on such links. The leader sent 2,260 bytes a request, and used 2.5 cores at most. Replication took
 85 ms, so each entry was too slow to be its own permit, and paid 39 ms more.
+
+## The second set: a long run that met a limit
+
+Fifteen machines with 59 cores, for 35 minutes, ran `3980739c` at 40,000 a second, since the first set could not carry 100,000. The run had 30 million accounts,
+`retain_mib = 1500`, and one subscriber to `sequenced`. **We had forgotten that an account has a row on each of six chains.** After 1,064 s
+the rows reached `max_accounts`, and 71% of the requests were refused from then on. We ended the run after 32 minutes, with no audit. A workload now sizes that setting.
+
+Until then nothing was refused, and no promise broke. The lead moved once, off a slower machine.
+
+| | after 12 minutes | after 20 | after 30 |
+| --- | --- | --- | --- |
+| a sequencer: memory and disk, MiB | 2,140; 1,720 | 2,780; 2,170 | 2,790; 2,080 |
+| a member | 340; 14,200 | 300; 16,000 | 340; 15,500 |
+| an oracle | 200; 3,020 | 170; 3,000 | 170; 2,040 |
+| the busiest chain | 860; 2,350 | 1,140; 2,690 | 1,070; 2,810 |
+| a gateway's memory | 250 | 250 | 280 |
+
+So memory follows the rows, at 56 bytes each in a sequencer, and nothing else grew. By quarters of those 17 minutes, one generator's median p50 was 19, 20, 17 and 17 ms, and its median p99 52, 51, 47 and 43.
+Another's rose from 41 to 65 and from 119 to 192, on a host that withheld half of its cores.

@@ -174,5 +174,8 @@ func (w *Workload) shapeChains(g *genesis.Genesis) {
 	}
 }
 
+// Rows returns how many rows of accounts a long run adds: one for each account on each chain.
+func (w *Workload) Rows() int64 { return int64(w.Accounts) * int64(len(w.Chains)) }
+
 // Gateways returns how many gateways the workload's network has.
 func (w *Workload) Gateways() int { return *cmp.Or(w.Network.Gateways, new(2)) }
