@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -165,6 +166,8 @@ type fakeLeader struct {
 	editSlots func([]protocol.OpenSlot)
 	// end, if set, comes with each answer.
 	end *protocol.BookEnd
+	// hurried has the AwaitedChains of all frames.
+	hurried atomic.Uint64
 
 	node     *node.Node
 	key      *ecdsa.PrivateKey
@@ -199,6 +202,7 @@ func (l *fakeLeader) Receive(_ time.Time, from string, message any) {
 		}
 		return
 	}
+	l.hurried.Or(uint64(s.AwaitedChains))
 	a := &protocol.Answer{Incarnation: s.Incarnation, Session: s.Session, Frame: s.Frame, End: l.end}
 	for in := (wire.Reader{Rest: s.Requests}); in.More(); {
 		r := protocol.ReadRequests(&in, make([]protocol.Request, 1))[0]
@@ -263,10 +267,14 @@ func TestALookUpWaitsForTheLegsThatTheLeaderHasPromised(t *testing.T) {
 		},
 	})
 	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_findPromise": null})
-	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 1})
+	leader := &fakeLeader{epoch: 1, next: 1}
+	s.startLeader("sequencer-1", leader)
 	answer := s.post("/chain/ferrow", "eth_getTransactionByHash", fmt.Sprintf("[%q]", common.Hash{1}))
 	if answer.Error != nil || len(asked) == 0 || <-asked != `["0x9" "0x4"]` {
 		t.Errorf("the chain was not asked about the leader's commit cursor, and the call got %+v", answer)
+	}
+	if hurried := protocol.ChainFilter(leader.hurried.Load()); hurried != protocol.ChainFilterOf(ferrow) {
+		t.Errorf("the leader was asked to hurry the legs of the chains %b", hurried)
 	}
 }
 

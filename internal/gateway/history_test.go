@@ -11,6 +11,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
@@ -26,6 +28,25 @@ func TestATransactionIsNotCalledBrokenWhileItMayHaveANewerPromise(t *testing.T) 
 	err := jsonrpc.Call(t.Context(), s.url, &status, "keelhaul_getTransactionStatus", common.Hash{1})
 	if !errors.Is(err, refusal.Unavailable) {
 		t.Errorf("with no sequencer, the status is %s, %v", status, err)
+	}
+}
+
+// No sequencer of this test can search its promises.
+func TestOnlyThePromisesAfterTheOneThatTheLeaderKnowsAreSearched(t *testing.T) {
+	for next, want := range map[promise.Sequence]error{2: nil, 3: refusal.Unavailable} {
+		s := newTestNetwork(t)
+		s.startLeader("sequencer-1", &fakeLeader{epoch: 1, end: &protocol.BookEnd{NextSequence: next}})
+		s.serve("oracle-1", jsonrpc.Methods{"keelhaul_findPromise": always(&api.FoundPromise{}, nil)})
+		s.serve("ferrow", jsonrpc.Methods{"eth_getTransactionReceipt": always(nil, nil)})
+		tx := txtest.Transfer(ferrow, 0)
+		if answer := s.post("/", "keelhaul_promise", bundle(quoted(tx))); answer.Error != nil {
+			t.Fatal(answer.Error)
+		}
+		var status struct{ Stage string }
+		err := jsonrpc.Call(t.Context(), s.url, &status, "keelhaul_getTransactionStatus", tx.Hash())
+		if !errors.Is(err, want) || err == nil && status.Stage != "promised" {
+			t.Errorf("if the next promise is number %d, the stage is %q, %v", next, status.Stage, err)
+		}
 	}
 }
 
