@@ -170,7 +170,7 @@ vulncheck:
 
 # The public packages must compile on other systems without a C compiler, and must import no server code.
 PUBLIC = ./client/... ./promise/...
-PUBLIC_MAY_IMPORT = /internal/(core/genesis|core/refusal|platform/jsonrpc/rpcclient|platform/batchcrypto/keccak)$$
+PUBLIC_MAY_IMPORT = /internal/(core/genesis|core/refusal|platform/jsonrpc/rpcclient|platform/batchcrypto/keccak|platform/fasthex)$$
 portable:
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build $(PUBLIC)
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go vet $(PUBLIC)

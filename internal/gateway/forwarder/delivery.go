@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -56,12 +57,14 @@ func (f *Forwarder[T]) awaitedChains(requests []request[T]) (chains protocol.Cha
 func (f *Forwarder[T]) finishOnceDelivered(r request[T], outcome protocol.Outcome, batches []protocol.SignedBatch) {
 	held := &heldReceipt[T]{request: r, outcome: outcome, batches: batches}
 	(&wire.Reader{Rest: outcome.Statement}).Statement(&held.promise, outcome.Sequence())
-	f.finishOrHold(held)
+	if !f.hold(held) {
+		f.finish(r, outcome, batches)
+	}
 }
 
-// finishOrHold ends a request if the chains have its legs. After its deadline nothing can change its verdict, so it then ends
-// in any case. Otherwise it joins the queue of the first chain that lacks a leg.
-func (f *Forwarder[T]) finishOrHold(held *heldReceipt[T]) {
+// hold puts a receipt into the queue of the first chain that lacks one of its legs, and reports false if there is none. After
+// its deadline nothing can change its verdict, so it is then held no longer.
+func (f *Forwarder[T]) hold(held *heldReceipt[T]) bool {
 	d := &f.deliveries
 	if d.epoch != f.epoch {
 		d = new(deliveries)
@@ -70,10 +73,10 @@ func (f *Forwarder[T]) finishOrHold(held *heldReceipt[T]) {
 		held.awaited = protocol.Cursor{Block: leg.BlockNumber, Next: leg.Position}
 		if d.settlementHeight <= held.promise.Deadline && !d.has(leg.ChainID, held.awaited) {
 			f.queueOf(leg.ChainID).insert(held)
-			return
+			return true
 		}
 	}
-	f.finish(held.request, held.outcome, held.batches)
+	return false
 }
 
 func (f *Forwarder[T]) queueOf(chainID uint64) *heldQueue[T] {
@@ -102,40 +105,43 @@ func (f *Forwarder[T]) receiveDelivered(from string, m *protocol.Delivered) {
 	for _, legs := range m.Chains {
 		d.ends[legs.ChainID] = legs.End
 	}
+	var ended []*heldReceipt[T]
+	if hasNewHeight {
+		ended = f.takeHeld(func(held *heldReceipt[T]) bool { return d.settlementHeight > held.promise.Deadline })
+	}
 	for _, q := range f.undelivered {
 		for len(q.receipts) > 0 && d.has(q.chainID, q.receipts[0].awaited) {
 			held := q.receipts[0]
-			q.receipts[0], q.receipts = nil, q.receipts[1:]
-			f.finishOrHold(held)
+			if q.receipts[0], q.receipts = nil, q.receipts[1:]; !f.hold(held) {
+				ended = append(ended, held)
+			}
 		}
 	}
-	if hasNewHeight {
-		f.endHeld(func(held *heldReceipt[T]) bool { return d.settlementHeight > held.promise.Deadline })
+	slices.SortFunc(ended, func(a, b *heldReceipt[T]) int { return cmp.Compare(a.order, b.order) })
+	for _, held := range ended {
+		f.finish(held.request, held.outcome, held.batches)
 	}
 }
 
 // expireUndelivered gives up the held receipts whose requests arrived no later than arrivedBy.
 func (f *Forwarder[T]) expireUndelivered(arrivedBy time.Time) {
-	f.endHeld(func(held *heldReceipt[T]) bool {
-		if held.arrived.After(arrivedBy) {
-			return false
-		}
-		held.outcome, held.batches = protocol.Outcome{Refusal: refusal.OutcomeUnknown}, nil
-		return true
-	})
+	for _, held := range f.takeHeld(func(held *heldReceipt[T]) bool { return !held.arrived.After(arrivedBy) }) {
+		f.finish(held.request, protocol.Outcome{Refusal: refusal.OutcomeUnknown}, nil)
+	}
 }
 
-// endHeld ends the held requests that hasEnded chooses.
-func (f *Forwarder[T]) endHeld(hasEnded func(*heldReceipt[T]) bool) {
+// takeHeld removes and returns the held receipts that isChosen chooses.
+func (f *Forwarder[T]) takeHeld(isChosen func(*heldReceipt[T]) bool) (taken []*heldReceipt[T]) {
 	for _, q := range f.undelivered {
 		q.receipts = slices.DeleteFunc(q.receipts, func(held *heldReceipt[T]) bool {
-			if !hasEnded(held) {
+			if !isChosen(held) {
 				return false
 			}
-			f.finish(held.request, held.outcome, held.batches)
+			taken = append(taken, held)
 			return true
 		})
 	}
+	return taken
 }
 
 // takeUndelivered returns the requests of the held receipts, for a new session to send again. The next leader may have

@@ -344,7 +344,7 @@ func TestAHelperThatStandsStillHoldsUpOnlyItsOwnSocket(t *testing.T) {
 	for range sockets - 1 {
 		await(t, "a later round", read)
 	}
-	for later := rounds.Load() + 3; rounds.Load() < later; { // The helper's socket is still ready, so rounds go on.
+	for later := rounds.Load() + 3; rounds.Load() < later && len(read) == 0; { // The helper's socket is still ready, so rounds go on.
 		time.Sleep(time.Millisecond)
 	}
 	if len(read) > 0 {
