@@ -32,6 +32,8 @@ const (
 	fetchBackoff = 100 * time.Millisecond
 	// stalledDiskThreshold is the duration of a write and its fsync above which the host logs a warning.
 	stalledDiskThreshold = 250 * time.Millisecond
+	// writers lets one goroutine write the log, while a second writes the anchor, and a third tells the replica of its write.
+	writers = 3
 )
 
 // A nodeHost is the Host of a real node. It gives a replica the files in the node's data directory, and the node's
@@ -43,6 +45,7 @@ type nodeHost struct {
 
 	fsyncs, saves prometheus.Observer
 
+	turn   sync.Mutex      // turn is held by the writer that takes the next group, until the log has that.
 	mu     sync.Mutex      // mu guards queue.
 	queue  []storage.Write // queue holds the writes for the next fsync. maxUnsyncedBytes bounds its size.
 	queued chan struct{}   // queued wakes writeLoop.
@@ -112,7 +115,9 @@ func Start(n *node.Node, c Config, files *storage.Files, stored storage.Stored, 
 		}
 		return files.Send(w)
 	})
-	files.Go(h.writeLoop)
+	for range writers {
+		files.Go(h.writeLoop)
+	}
 	files.Go(h.checkpointLoop)
 	return h.replica, nil
 }
@@ -154,23 +159,20 @@ func (h *nodeHost) Write(w storage.Write) {
 	}
 }
 
-// writeLoop does group commit: all the writes that are queued during one fsync share the next fsync.
+// writeLoop does group commit: all the writes that are queued during one fsync of the log share the next. Each writer takes
+// its group all the way to the replica, since handing it on would cost a wake-up.
 func (h *nodeHost) writeLoop() {
 	for {
-		select {
-		case <-h.queued:
-		case <-h.files.Closed():
+		h.turn.Lock()
+		writes := h.awaitWrites()
+		if writes == nil {
+			h.turn.Unlock()
 			return
 		}
-		h.mu.Lock()
-		writes := h.queue
-		h.queue = nil
-		h.mu.Unlock()
-		if len(writes) == 0 {
-			continue
-		}
 		start := time.Now()
-		if err := h.files.Write(writes); err != nil {
+		finish := h.files.BeginWrite(writes)
+		h.turn.Unlock()
+		if err := finish(); err != nil {
 			h.failDisk(err)
 			return
 		}
@@ -179,8 +181,24 @@ func (h *nodeHost) writeLoop() {
 		if took > stalledDiskThreshold {
 			h.Logger.Warn("the log's disk stalled", "for", took)
 		}
+		// This may overtake the report of an earlier group, which is durable too.
 		h.Do(func(now time.Time) { h.replica.Synced(now, len(writes)) })
 	}
+}
+
+// awaitWrites takes the queued writes, once there are some. It returns nil once the files are closed.
+func (h *nodeHost) awaitWrites() (writes []storage.Write) {
+	for len(writes) == 0 {
+		select {
+		case <-h.queued:
+		case <-h.files.Closed():
+			return nil
+		}
+		h.mu.Lock()
+		writes, h.queue = h.queue, nil
+		h.mu.Unlock()
+	}
+	return writes
 }
 
 // failDisk stops the node after a write has failed.

@@ -9,6 +9,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"sync"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -42,6 +44,14 @@ type anchorFile struct {
 	file   disk.File
 	last   slot
 	buffer []byte
+
+	// writing is held from before a group's first write of the anchor until after its last. It guards last, buffer and err.
+	writing sync.Mutex
+	err     error // err is that of a write that has failed. The next would overwrite the only sound slot.
+
+	// Only begin uses the fields below.
+	planned Anchor    // planned is what the anchor will be once every group that has begun is finished.
+	quickAt time.Time // quickAt is when a write of the log last took under quickWrite.
 }
 
 // openAnchor opens or creates an anchor's file, and makes what it has read durable.
@@ -111,11 +121,15 @@ func (a *anchorFile) read(offset int64) error {
 
 // write durably replaces the anchor.
 func (a *anchorFile) write(anchor Anchor) error {
+	if a.err != nil {
+		return a.err
+	}
 	a.last = slot{Serial: a.last.Serial + 1, Anchor: anchor, Entries: a.last.Entries[:0]}
 	for _, e := range anchor.Carried {
 		a.last.Entries = append(a.last.Entries, protocol.Entry{Term: e.GetTerm(), Data: e.Data})
 	}
-	return a.store()
+	a.err = a.store()
+	return a.err
 }
 
 // store makes the last slot durable.
@@ -133,24 +147,68 @@ func (a *anchorFile) store() error {
 	return a.file.Sync()
 }
 
-// follow makes a group of writes durable in the anchor, and through writeLog in the log.
-func (a *anchorFile) follow(p AnchorPlan, writeLog func() error) (err error) {
+// Entries that the anchor carries are written twice, which spares them a second fsync in series. That pays only if an fsync
+// takes long by itself, and not because it queues behind other writes. So the anchor carries entries only while no write of the
+// log within quickFor has taken under quickWrite. See journal/the-write-path.md.
+const (
+	quickWrite = 700 * time.Microsecond
+	quickFor   = 200 * time.Millisecond
+)
+
+// begin makes a group of writes durable in the log, through writeLog. Unless it fails, finish must follow.
+func (a *anchorFile) begin(writes []Write, options *Options, writeLog func() error) (p AnchorPlan, err error) {
+	carryBytes := options.CarryBytes
+	if options.CarriesOnlyIfSlow && time.Since(a.quickAt) < quickFor {
+		carryBytes = 0
+	}
+	p = a.planned.Plan(writes, carryBytes)
+	a.planned = p.Next
+	timedWrite := func() error {
+		began := time.Now()
+		err := writeLog()
+		if ended := time.Now(); ended.Sub(began) < quickWrite && len(writes[0].Entries) > 0 {
+			a.quickAt = ended
+		}
+		return err
+	}
+	if p.FollowsLog && p.Lowered == nil {
+		err = timedWrite() // The anchor may still be writing the group before.
+		a.writing.Lock()
+	} else {
+		a.writing.Lock()
+		err = a.writeBeside(p, timedWrite)
+	}
+	if err != nil {
+		a.writing.Unlock()
+	}
+	return p, err
+}
+
+// writeBeside writes the log, and makes the writes of the anchor that go before it or beside it.
+func (a *anchorFile) writeBeside(p AnchorPlan, writeLog func() error) error {
 	if p.Lowered != nil {
 		if err := a.write(*p.Lowered); err != nil {
 			return err
 		}
 	}
 	if p.FollowsLog {
-		if err = writeLog(); err == nil {
-			err = a.write(p.Next)
+		return writeLog()
+	}
+	anchored := make(chan error, 1)
+	go func() { anchored <- a.write(p.Next) }()
+	return errors.Join(writeLog(), <-anchored)
+}
+
+// finish makes the writes of the anchor that follow the log's, and lets the next group have the anchor.
+func (a *anchorFile) finish(p AnchorPlan) error {
+	defer a.writing.Unlock()
+	if p.FollowsLog {
+		if err := a.write(p.Next); err != nil {
+			return err
 		}
-	} else {
-		anchored := make(chan error, 1)
-		go func() { anchored <- a.write(p.Next) }()
-		err = errors.Join(writeLog(), <-anchored)
 	}
-	if err == nil && p.Repeats {
-		err = a.write(p.Next)
+	if p.Repeats {
+		return a.write(p.Next)
 	}
-	return err
+	return nil
 }

@@ -57,10 +57,12 @@ type Options struct {
 	// CarryBytes is the most that the anchor holds of a group of entries, up to MaxCarryBytes. Such a group is written twice,
 	// and its two fsyncs run side by side. For a larger group they run in series.
 	CarryBytes int
+	// CarriesOnlyIfSlow makes the anchor carry nothing while the disk is quick.
+	CarriesOnlyIfSlow bool
 }
 
-// Files are a replica's log, hard state and checkpoints on a disk. Write runs on one goroutine, and Save, Receive and
-// Discard run on another. The methods that only read may run on any goroutine.
+// Files are a replica's log, hard state and checkpoints on a disk. Calls of BeginWrite must not overlap, and Save, Receive and
+// Discard run on one other goroutine. The methods that only read may run on any goroutine.
 type Files struct {
 	fs      disk.FS
 	dir     string
@@ -72,6 +74,8 @@ type Files struct {
 	closed  chan struct{}            // closed is closed by Close.
 	writers sync.WaitGroup           // writers counts the goroutines that Close waits for.
 	senders atomic.Int32             // senders counts the running calls of Send.
+
+	writeErr error // writeErr is the first error of BeginWrite. A later entry might take the place of one that is missing.
 }
 
 // A stateDir is an open directory state-N.
@@ -167,6 +171,7 @@ func (f *Files) redo(stored *Stored) (err error) {
 		w.HardState = nil
 	}
 	err = f.writeLog([]Write{w})
+	f.anchor.planned = *anchor
 	stored.HardState, stored.Next, stored.Anchor = anchor.HardState, f.log.Next(), new(*anchor)
 	return err
 }
@@ -293,12 +298,21 @@ func (f *Files) entry(index uint64) (term uint64, data []byte, err error) {
 }
 
 // Write carries out writes in order, and makes them durable, in the anchor too.
-func (f *Files) Write(writes []Write) error {
-	if f.anchor == nil {
-		return f.writeLog(writes)
+func (f *Files) Write(writes []Write) error { return f.BeginWrite(writes)() }
+
+// BeginWrite is Write in two steps, both of which must be taken. The next group may begin while this one finishes, so the
+// log need not wait for the anchor. Groups become durable in order, and none does after one has failed.
+func (f *Files) BeginWrite(writes []Write) (finish func() error) {
+	if f.writeErr == nil && f.anchor == nil {
+		f.writeErr = f.writeLog(writes)
+	} else if f.writeErr == nil {
+		plan, err := f.anchor.begin(writes, &f.options, func() error { return f.writeLog(writes) })
+		if f.writeErr = err; err == nil {
+			return func() error { return f.anchor.finish(plan) }
+		}
 	}
-	plan := f.anchor.last.Anchor.Plan(writes, f.options.CarryBytes)
-	return f.anchor.follow(plan, func() error { return f.writeLog(writes) })
+	err := f.writeErr
+	return func() error { return err }
 }
 
 func (f *Files) writeLog(writes []Write) error {

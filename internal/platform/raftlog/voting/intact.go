@@ -6,8 +6,8 @@ import "github.com/keelhaul/keelhaul/internal/core/protocol"
 // journal/intact-majority.md has the design.
 
 // An Anchor is what a replica's anchor says of its log at a start. The anchor lies outside the data directory, and is never
-// restored. It is written beside each write of the log, and carries that write's entries. No vote or acknowledgement
-// leaves before both are durable.
+// restored. It is written after each write of the log, or beside it if it carries that write's entries. No vote or
+// acknowledgement leaves before both are durable.
 type Anchor struct {
 	// IsLost says that the anchor is missing, unreadable, or that of another log.
 	IsLost bool
