@@ -14,6 +14,10 @@ import (
 const (
 	// saveInterval is the least time between two fsyncs for legs that nobody awaits.
 	saveInterval = 100 * time.Millisecond
+	// In a network of many chains, which may share a disk, it is saveIntervalPerChain for each, up to the time between two
+	// saves of a chain's voucher. Only with that can it prove its legs after a power cut.
+	saveIntervalPerChain = 8 * time.Millisecond
+	longestSaveInterval  = 250 * time.Millisecond
 	// maxSaveWait is the longest fsync with which a chain gets promises. A disk that has stalled still takes writes, into
 	// the page cache, but no block can be posted. On a busy disk, a log may pace its writes for 2.5 s.
 	maxSaveWait = 4 * time.Second
@@ -41,7 +45,8 @@ func (s *State) sync(store Store) {
 // saveLegs starts an fsync if one is due, and acknowledges the legs that have become durable.
 func (c *Chain) saveLegs(now time.Time) {
 	s, v, ls := c.state, &c.saving, &c.sources
-	isDue := v.isAwaited || now.Sub(v.askedAt).Abs() >= saveInterval
+	interval := min(max(saveInterval, time.Duration(len(s.genesis.Chains))*saveIntervalPerChain), longestSaveInterval)
+	isDue := v.isAwaited || now.Sub(v.askedAt).Abs() >= interval
 	if v.isAwaited = false; isDue && s.Cursor() != s.syncing {
 		v.askedAt = now
 		s.sync(c.store)

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"slices"
 	"testing"
 
 	. "github.com/keelhaul/keelhaul/internal/chain/chaintest"
@@ -59,6 +60,22 @@ func TestLegsThatNobodyAwaitsShareAnFsync(t *testing.T) {
 	_, acknowledged := r.saidSaved()
 	Want(t, "the LegsAck", acknowledged, protocol.Cursor{Block: 1, Next: 3})
 	Want(t, "the tag of the last voucher", string(r.Testify().Voucher.Tag), "\x02")
+}
+
+func TestEachOfManyChainsSavesUnawaitedLegsLessOften(t *testing.T) {
+	r := newReadyRig(t)
+	r.sendLeg(0, true)
+	r.Synced()
+	many := *r.state.genesis
+	many.Chains = slices.Repeat(many.Chains[:1], 64)
+	r.state.genesis = &many
+	r.sendLeg(1, false)
+	r.Run(2 * saveInterval)
+	Want(t, "an fsync at the pace of few chains", r.Synced != nil, false)
+	r.Run(saveInterval)
+	Want(t, "an fsync at the slowest pace", r.Synced != nil, true)
+	r.Synced()
+	Want(t, "an awaited leg is saved at once", r.sendLeg(2, true), true)
 }
 
 // Bug 2741.
