@@ -1,6 +1,8 @@
 # A replica's write: fresh blocks, and the anchor's bytes
 
 **Found:** a write costs trips to the device, and our own writers fill most of its time. **Decided:** a busy log fills its next file ahead.
+On a quick disk the anchor follows the log and carries nothing, and the log does not wait for it. **That misses 250 MB/s, and it puts a second, small
+fsync in series**, which measured no slower than writing each entry twice.
 
 ## The trace
 
@@ -37,3 +39,57 @@ A model of three replicas, beside 195 MB/s of background pieces, took turns betw
 A log has fresh blocks until it is first pruned. That is the ramp and the first 10 s of a run, and the target holds for every 10 s. It recurs whenever a log
 grows for a follower, and on a replaced disk. [Twice](log-has-the-disk.md) we had decided against writing zeros ahead, for their bytes. Now a log that has
 taken 8 MiB fills one file ahead, at twice its own pace, unless it has one to recycle. That writes `log_mib` once more in a disk's life.
+
+## The anchor's bytes
+
+We wanted three things: each entry written once, no fsync in series, and all that [an anchor proves](intact-majority.md). **No design has all three.**
+An acknowledgement must wait until something outside the directory names its entry, or the loss of that one write goes unnoticed. If that is written beside the
+log, a power cut can leave it alone, which looks just like that loss. Only its own copy of the entry can then tell a majority how to go on.
+
+| option | gives up |
+| --- | --- |
+| Carried, as before | Bytes: 100 MB/s, and 250 at 100,000 requests a second. |
+| The anchor one write behind, with a note in its cached page | Safety: a directory that loses its last write across a power cut is intact. The model's `Behind`. |
+| The log where the anchors are, with hard links in the data directory | The same: one file cannot witness its own last write. A restore in place also changes both. |
+| The log's write, then the anchor's, and one flush | Restarts: a device may persist its cache in any order, and the network then stays down. The model's `Ahead`. |
+| **Pipelined**: the anchor follows the log, which meanwhile takes the next group | An fsync of one page in series. |
+
+Pipelining has no new states. A log that is two groups ahead of its anchor is `Serial` with a larger group, and the model's `Mixed` lets each write choose.
+
+One network at 40,000 a second drew its variants anew every 0.2 or 0.3 s ([the switches and the scripts](the-write-path.patch)). The table has the effects in percent
+against Carried, in three runs of 83, 201 and 193 slots. They ran on 18 cores of a busy machine, whose host withheld nothing. Carried had a gateway's p50 of 4 to 8 ms there,
+and differences under about 8% are noise.
+
+| | the gateway's p50 | its p99 | the leader's queue, commit and book |
+| --- | --- | --- | --- |
+| **Pipelined** | −13, −4, −7 | −13, +1, −13 | −15, −8, −3 |
+| Serial | −8, −5, +7 | −7, +6, +1 | −8, −6, +7 |
+| Carried on one thread, which starts the log's writeback first | −12, −10, −14 | −18, −8, −19 | −14, −13, −10 |
+| One flush (unsafe for restarts) | −16 | −15 | −19 |
+| No anchor (a bound) | −22, −2, −12 | −31, +15, −14 | −26, −13, −17 |
+| The anchor with `O_DIRECT` and `O_DSYNC` | +4, −8, 0 | +2, −12, +4 | +4, −6, 0 |
+| Background pieces of 64 KiB | +2, −6, +1 | +2, −8, −13 | −1, −5, −3 |
+| Background pieces in the idle class of I/O | −3, +8 | −7, −2 | −1, +1 |
+| A second writer stands by while the first runs the event loop | +7, −7, +3 | +13, −5, +8 | +5, −4, −1 |
+
+Six more runs on a machine of its own, and one at 80,000 on the busy one, showed nothing: the first host withheld 10 to 22 cores, and the other run was overloaded.
+
+- We had guessed that two fsyncs side by side cost one. They share the device and its one flush at a time, and the second needs a thread woken.
+- Carried on one thread is the quickest safe variant, by about 4% over Pipelined. It keeps the bytes, and its two flushes are in series on a slow disk.
+- Overlapping writes of the log itself lost in the model of three replicas: a request waited 0.47 / 1.56 ms, against 0.34 / 1.13. The device is one queue.
+  `O_DIRECT` for the log gave 0.33 / 1.01, which is too little for [its costs](log-has-the-disk.md).
+
+**On a slow disk a second fsync doubles the commit**, and there the bytes matter less. So the anchor still carries if no write of the log in the last 200 ms took under
+0.7 ms. The quickest write shows the device's own time, whatever is queued. [An earlier rule](intact-majority.md#what-it-costs-a-receipt) went by consecutive writes. A
+busy shared disk would trip that, and then get more bytes.
+
+With several writers, one could append behind a write that had failed, and so give an entry the wrong index. A failure now ends all writes.
+
+## Chains, members and oracles
+
+At 67,000 requests a second, with AVX-512, chains took 19 µs a request, members 16 and oracles 7. The profiles are flat. A chain spends 39% on its signatures and
+hashes, 12% on feeding three members, and 10% on executing. A member spends 28% on the rules and 17% on its copies. Copies of memory take 8 to 14%, at no place over 1%.
+We found no change worth a tenth.
+
+With 64 chains, chains take 3.3 to 3.6 cores. A chain with 600 requests a second takes 4.7% of a core, and only a fifth of that is its signatures. Most is wake-ups, for 120 pings
+and 40 messages of legs a second, and for its ticks. Their logs made 630 fsyncs a second. Unawaited legs now wait for up to 250 ms in such a network, which should make that 260.
