@@ -24,6 +24,8 @@ type heldReceipt[T any] struct {
 	promise promise.Promise
 	// awaited is the place of a leg that its chain lacks.
 	awaited protocol.Cursor
+	// number counts the receipts in the order of their answers, in which those that are released together leave.
+	number uint64
 }
 
 // A heldQueue has the receipts that wait for one chain, in the order of their awaited legs. So a message about deliveries
@@ -55,7 +57,8 @@ func (f *Forwarder[T]) awaitedChains(requests []request[T]) (chains protocol.Cha
 
 // finishOnceDelivered ends a request whose client waits for the delivery, or holds its receipt.
 func (f *Forwarder[T]) finishOnceDelivered(r request[T], outcome protocol.Outcome, batches []protocol.SignedBatch) {
-	held := &heldReceipt[T]{request: r, outcome: outcome, batches: batches}
+	held := &heldReceipt[T]{request: r, outcome: outcome, batches: batches, number: f.heldCount}
+	f.heldCount++
 	(&wire.Reader{Rest: outcome.Statement}).Statement(&held.promise, outcome.Sequence())
 	if !f.hold(held) {
 		f.finish(r, outcome, batches)
@@ -117,7 +120,7 @@ func (f *Forwarder[T]) receiveDelivered(from string, m *protocol.Delivered) {
 			}
 		}
 	}
-	slices.SortFunc(ended, func(a, b *heldReceipt[T]) int { return cmp.Compare(a.order, b.order) })
+	slices.SortFunc(ended, func(a, b *heldReceipt[T]) int { return cmp.Compare(a.number, b.number) })
 	for _, held := range ended {
 		f.finish(held.request, held.outcome, held.batches)
 	}

@@ -103,6 +103,7 @@ type Forwarder[T any] struct {
 	undoable []undoableRefusal[T]
 	// undelivered holds the receipts that wait for deliveries to cover them; see delivery.go.
 	undelivered []*heldQueue[T]
+	heldCount   uint64
 	deliveries  deliveries
 	// sweptAt is when all these were last searched for expired requests.
 	sweptAt time.Time
