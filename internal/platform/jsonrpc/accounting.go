@@ -225,7 +225,7 @@ func (d *dispatcher) shed(m *message, units int64) {
 		return
 	}
 	d.client.End(units)
-	m.isInline = false // A write is most of a refusal's cost. On a busy node, the writing goroutine joins many.
+	m.isShed = true
 	for i := range m.calls {
 		if c := &m.calls[i]; ordered(c) {
 			c.err = refusal.Overloaded

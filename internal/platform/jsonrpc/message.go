@@ -21,7 +21,9 @@ type message struct {
 	batch bool
 	// isInline is set if dispatchInline started the message. Its answer may then be written without a goroutine.
 	isInline bool
-	client   *ratelimit.Client
+	// isShed is set if the LoadShedder has refused the message.
+	isShed bool
+	client *ratelimit.Client
 	// load is what the message adds to its client's load until the last reply, in rate-limit units.
 	load int64
 	// unanswered counts the calls that have no reply yet.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"time"
 
 	"github.com/gobwas/ws"
 
@@ -23,11 +24,14 @@ const (
 	maxInlineCalls = 8
 	// maxFrameHeader is the size of the longest header that appendFrameHeader appends.
 	maxFrameHeader = 10
+	// shedDelay is how long the refusal of a flood waits for further ones. A write, and waking a goroutine for it, are
+	// most of a refusal's cost.
+	shedDelay = 25 * time.Millisecond
 )
 
 // sendAnswer writes the answer to a message, or queues it for the socket's writing goroutine. It never waits.
 func (k *socket) sendAnswer(m *message) {
-	mayWriteInline := m.isInline && k.unwritten.Load() <= maxInlineCalls
+	mayWriteInline := m.isInline && !m.isShed && k.unwritten.Load() <= maxInlineCalls
 	wroteInline := mayWriteInline && k.writeInline(m)
 	if wroteInline {
 		k.written(m)
@@ -85,10 +89,14 @@ func (k *socket) queueForWriter(messages ...*message) {
 	defer k.mu.Unlock()
 	k.answered = append(k.answered, messages...)
 	k.hasWork = true
-	if !k.hasWriter {
-		k.hasWriter = true
+	switch {
+	case k.hasWriter:
+	case len(messages) == 1 && messages[0].isShed:
+		time.AfterFunc(shedDelay, k.writeAnswers)
+	default:
 		go k.writeAnswers()
 	}
+	k.hasWriter = true
 }
 
 // takeAnswers empties the queue. If there is no work, it records that writeAnswers is about to return.
