@@ -160,7 +160,7 @@ func TestOverloadFigures(t *testing.T) {
 		{"gateway-many-addresses", gateways, 1, 1, 200, 22_000},
 		{"sequencers-one-address", sequencers, 1, 3, 1, 22_000},
 		{"sequencers-many-addresses", sequencers, 1, 3, 200, 22_000},
-		{"all-many-addresses", all, 4, 3, 200, 30_000},
+		{"all-many-addresses", all, 4, 3, 200, 25_000},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			w, err := workload.Load("../workloads/overload.json")
@@ -244,7 +244,7 @@ func measureOverload(t *testing.T, network *harness.Network, w *workload.Workloa
 		asking.Go(func() { light[second].ask(g, start.Add(time.Duration(second)*time.Second)) })
 	}
 	succeeds(t, "bench", "--workload", workloadFile, "--config", network.Config.Dir, "--dir", dir,
-		"--report", reportFile, "--start", start.Format(time.RFC3339))
+		"--report", reportFile, "--start", start.Format(time.RFC3339), "--stay")
 	asking.Wait()
 
 	r, err := readJSON[report.Report](reportFile)

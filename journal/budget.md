@@ -1,5 +1,7 @@
 # Only a flood cuts the budget
 
+[one-rate-for-all-gateways.md](one-rate-for-all-gateways.md) has since replaced the rules by which a cut begins, is eased and ends.
+
 A gateway's budget is the work that it may have under way at the leader. Release 3 [steered it by the round trip](standing-queue.md),
 which starved gateways on a busy host ([bug 1120](bugs/1120-budget-starves-a-gateway.md)). Now it is 300 ms of work, and 30 ms in a flood.
 

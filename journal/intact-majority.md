@@ -138,6 +138,7 @@ replicas and two changes, with 58 million states in all.
 | An answer must follow each voter's start | an entry lost that most witnesses knew | The entry is committed after the answer. |
 | No witness is required | it stays down | One is silent. |
 | A chain needs a proof | it stays down | One lies. |
+| An intact candidate is refused a term that was reached | two leaders in a term | The others elect it before its own disk has the term, and its power is cut. |
 | Sequencers take an era | a witness that returns sees no fork | Both histories use one term. |
 
 `go test ./internal/platform/raftlog/model/restart -v` prints each story in full. The 8th and the 17th take 3.8 and 2.7 million
@@ -219,7 +220,8 @@ release 5 counts as one whose anchor is lost.
 
 ### What the real code showed, and the model had not
 
-The model writes a candidate's vote before it asks for others. Raft does both at once, so **the votes of the others can elect a replica
+The model first wrote a candidate's vote before it asked for others. With `AsksEarly` it now finds the first bug below, and nothing in the
+mended rule, in 2.9 million states at the bounds 3, 2, 3, 2 and 3, 3, 2, 2. Raft does both at once, so **the votes of the others can elect a replica
 whose own disk has nothing of the term**. That gave two bugs, which were on no release:
 
 - After a power cut such a leader is intact, and won the same term again, from a voter that had voted for it. We found that by reading, and

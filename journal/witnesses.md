@@ -58,6 +58,7 @@ over at once. The election itself took 0.4 s. About half of each other time is t
 
 - **`log-incomplete` and `OnLoss`.** `recover --end` is for lost anchors, and only that mark then shows that a log has lost entries.
 - **The count of unsound disks in `checkElection`.** It also counts records that lack blocks, of which the log's anchor knows nothing.
+  The sequencers have since come to need the same rule ([lost-anchors.md](lost-anchors.md)).
 - **`SilentChainWait`**, but only for a leader that has just started, and only for chains that answered the election. It spares them refusals.
 - **The heartbeat's `LogEnd` and `Applied`**, by which gateways of release 5 vouch to sequencers of release 5.
 

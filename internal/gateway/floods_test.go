@@ -71,38 +71,68 @@ func TestANewGatewayFarFromItsLeaderRefusesNothing(t *testing.T) {
 	m.wantServed("from its start", clients, time.Second)
 }
 
-// TestAFloodIsHeldThroughTheRenewalOfACut outlasts the 30 s after which the budget is whole for a moment (G16).
+// TestAFloodIsHeldThroughTheRenewalOfACut outlasts two of the moments at which the capacity is measured anew.
+// Guarantees: G16.
 func TestAFloodIsHeldThroughTheRenewalOfACut(t *testing.T) {
 	t.Parallel()
 	m := newLoadModel(t, 2)
 	light, flood := m.crowd(2, 1, 50, 1), m.crowd(18, 1, 18, 100)
 	m.run(3*time.Second, light, flood)
 	used := m.run(31*time.Second, light, flood)
-	if m.wantServed("through the renewal", light, 350*time.Millisecond); used < 0.99 || flood.failedLate > 0 {
+	if m.wantServed("through the renewal", light, 100*time.Millisecond); used < 0.99 || flood.failedLate > 0 {
 		t.Errorf("%.1f%% of the capacity is served, and %d calls were refused late", 100*used, flood.failedLate)
 	}
-	knownbug.Expect(t, 26, func() error {
-		if light.longestWait > 100*time.Millisecond {
-			return fmt.Errorf("at the renewal, a light client waits %v (G16)", light.longestWait)
-		}
-		return nil
-	})
 	m.run(2*time.Second, light, flood)
 	m.wantServed("after the renewal", light, 100*time.Millisecond)
 }
 
+// Guarantees: G16.
 func TestALightClientKeepsItsLatencyInSlightOverload(t *testing.T) {
 	t.Parallel()
 	m := newLoadModel(t, 1)
 	light, heavy := m.crowd(1, 1, 50, 1), m.crowd(18, 1, 18, servedEachMs*6/5)
 	m.run(4*time.Second, light, heavy)
-	m.wantServed("in slight overload", light, 350*time.Millisecond)
+	m.wantServed("as the overload began", light, 350*time.Millisecond)
 	knownbug.Expect(t, 26, func() error {
 		if light.longestWait > 50*time.Millisecond {
 			return fmt.Errorf("a light client waits %v behind a whole budget (G16)", light.longestWait)
 		}
 		return nil
 	})
+	used := m.run(4*time.Second, light, heavy)
+	if m.wantServed("in slight overload", light, 50*time.Millisecond); used < 0.99 {
+		t.Errorf("%.1f%% of the capacity is served", 100*used)
+	}
+}
+
+// The light clients together send far more than may pass the queue, and each has half of a fair share.
+// Guarantees: G16.
+func TestManyLightClientsOvertakeAFloodFromManyAddresses(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 1)
+	m.capacity = 6
+	light, flood := m.crowd(100, 100, 50, 1), m.crowd(100, 100, 5, 1)
+	m.run(4*time.Second, light, flood)
+	m.run(4*time.Second, light, flood)
+	m.wantServed("in the flood", light, 150*time.Millisecond)
+}
+
+// TestGatewaysDoNotOutbidEachOtherInAFlood lets one gateway have all of the leader, until the flood reaches the others.
+// Guarantees: G16.
+func TestGatewaysDoNotOutbidEachOtherInAFlood(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 3)
+	light, first := m.crowd(3, 1, 50, 1), m.crowd(10, 1, 10, 90)
+	for _, from := range first.callers {
+		from.gateway = m.gateways[0]
+	}
+	m.run(2*time.Second, light, first)
+	all := m.crowd(18, 1, 18, 100)
+	m.run(4*time.Second, light, first, all)
+	used := m.run(8*time.Second, light, first, all)
+	if m.wantServed("in the flood", light, 100*time.Millisecond); used < 0.99 {
+		t.Errorf("%.1f%% of the capacity is served", 100*used)
+	}
 }
 
 // TestWhichBacklogsAreOverload gives the queue a backlog of a set size in each step, of which the leader then answers a part.

@@ -35,6 +35,7 @@ type loadModel struct {
 	queued, answers []modelFrame
 	worked          int64
 	connections     uint64
+	decided         int64
 }
 
 type modelGateway struct {
@@ -190,6 +191,7 @@ func (m *loadModel) lead() {
 		m.worked = 0
 	}
 	for ; len(m.answers) > 0 && !m.now.Before(m.answers[0].due); m.answers = m.answers[1:] {
+		m.decided += m.answers[0].units
 		m.answers[0].from.Receive(m.now, "a", forwardertest.Answer(m.answers[0].submit))
 	}
 }
@@ -200,6 +202,7 @@ func (m *loadModel) heartbeat(to *modelGateway) any {
 		return new(protocol.Disconnected)
 	}
 	heartbeat := forwardertest.LeaderHeartbeat(1)
+	heartbeat.DecidedBytes, heartbeat.Gateways = uint64(m.decided)*512, uint64(len(m.gateways))
 	for _, frames := range [][]modelFrame{m.answers, m.queued} {
 		for _, frame := range frames {
 			if s := frame.submit; frame.from == to {

@@ -15,6 +15,9 @@ const (
 	sweepInterval = 100 * time.Millisecond
 	// agedAfter is the wait from which a request may leave out of turn. agedPerTurn units may, for each that leaves in turn.
 	agedAfter, agedPerTurn = 100 * time.Millisecond, 3
+	// agedInOverload replaces agedAfter while requests are refused. Most of a flood's requests wait for agedAfter, and would
+	// leave so few turns that only a client with under a quarter of a fair share got through at once.
+	agedInOverload = 500 * time.Millisecond
 	// reserveUnits may always wait, so that the leader never runs out of work while requests are refused.
 	reserveUnits = 1024
 	// smallUnits is the size up to which a message is never refused if its connection has nothing waiting.
@@ -119,7 +122,11 @@ func (w *waitingRequests) push(p *pendingRequest) {
 // then wait for seconds behind a queue of a few hundred milliseconds. So aged requests get most of what leaves, oldest
 // first. Their clients are charged for that, and so get fewer of the turns.
 func (w *waitingRequests) pop(now time.Time) *pendingRequest {
-	for w.agedCredit > 0 && len(w.arrivals) > 0 && now.Sub(w.arrivals[0].at) >= agedAfter {
+	age := agedAfter
+	if w.standing.isRefusing(now) {
+		age = agedInOverload
+	}
+	for w.agedCredit > 0 && len(w.arrivals) > 0 && now.Sub(w.arrivals[0].at) >= age {
 		oldest := w.arrivals[0]
 		w.arrivals = w.arrivals[1:]
 		if p, waits := w.line.First(oldest.flow); waits && !p.arrived.After(oldest.at) {

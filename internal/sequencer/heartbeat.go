@@ -81,6 +81,8 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		NextSequence:    s.publisher.NextSequence(),
 		Applied:         protocol.Basis(s.Replica.Position().Applied),
 		LogEnd:          protocol.Basis(cmp.Or(s.Replica.Position().Durable, s.Replica.Position().Last)),
+		DecidedBytes:    s.load.DecidedBytes(),
+		Gateways:        uint64(len(s.host.Gateways())),
 		TakesTerms:      true,
 		HasRelease5:     s.book.Rules() >= admission.Rules10,
 		NeedsUpgrade:    s.book.NeedsUpgrade(),

@@ -56,6 +56,10 @@ type Heartbeat struct {
 	HandsOver bool `pb:"481"`
 	// IsOutbid says that the sender will hand over within about a second, unless it gets quicker.
 	IsOutbid bool `pb:"610"`
+	// DecidedBytes counts the requests of all gateways that the sender has decided since its start, and Gateways
+	// is how many it knows. Release 5 sends neither.
+	DecidedBytes uint64 `pb:"600"`
+	Gateways     uint64 `pb:"601"`
 	// Applied is the last entry that the sender has applied. It is zero if the sender sets no Answer.Basis.
 	Applied Basis `pb:"164"`
 }

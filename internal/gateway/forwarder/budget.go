@@ -1,8 +1,11 @@
 package forwarder
 
 import (
+	"cmp"
 	"math"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
 // unitBytes is how many bytes of a request count as one unit of work. Its client sent twice as many, in hex, which is
@@ -18,51 +21,61 @@ const (
 	wholeSpan, cutSpan             = 300 * time.Millisecond, 30 * time.Millisecond
 	minWholeBudget, maxWholeBudget = 4096, 16384
 	// extraUnits are added to every budget, so that the gateways' shares of the leader become equal.
-	extraUnits = 192
+	extraUnits = 128
 	// reviewInterval is the least time between two changes of a budget, and rateMemory is how long its rates remember.
 	reviewInterval, rateMemory = 100 * time.Millisecond, 200 * time.Millisecond
-	// A load is a flood if more than one unit is refused for every answeredPerRefused that are answered.
-	answeredPerRefused = 3
-	// A cut is eased while the leader answers less than keptShare of what it did before.
-	keptShare = 0.9
+	// A load is overload if more than one unit is refused for every answeredPerRefused that are answered.
+	answeredPerRefused = 32
+	// A cut is eased while it costs more than quickLoss of the capacity, or slowLoss once the round trip is over
+	// quickRoundTrip. It is also eased while it costs more than half of what is refused.
+	quickLoss, slowLoss, quickRoundTrip = 0.1, 0.2, 50 * time.Millisecond
 	// settlingTime is how long a change of state takes to show, at all gateways.
 	settlingTime = 700 * time.Millisecond
-	// After maxCutTime the budget is whole for a moment, in case the leader has become able to serve everything.
-	maxCutTime = 30 * time.Second
-	// A cut is futile if the round trip stays above shortRoundTrip, because of slow disks or another gateway's queue. The next
-	// one then waits for a multiple of retryInterval on the clock, so that the gateways try together.
-	shortRoundTrip, retryInterval = wholeSpan / 2, 16 * time.Second
+	// A budget that is cut is given out in lumps, of a third of it or maxLumpUnits. If each answer made room for as much as it
+	// had, frames and entries would only ever split, and their fixed costs would take much of a busy leader's capacity.
+	lumpsPerBudget, maxLumpUnits = 3, 256
+	// A cut is eased too while its gateway gets less than leastShare of an equal share of the leader.
+	leastShare = 0.85
+	// At each multiple of widenInterval on the clock, all gateways widen their cuts by half for settlingTime, to measure the
+	// capacity anew. One measurement lowers it by at most slowLoss.
+	widenInterval = 16 * time.Second
 )
 
 // A budget is how many units a gateway may have under way at the leader. The rest waits in the gateway, where a light
 // client can overtake it.
 //
 // A long round trip is no reason to cut the budget. A busy leader needs more under way, and not less, because it then works
-// in larger batches. Only a flood cuts it, and a flood is more than the whole budget would serve, even if the cut costs all
-// that it may. So a cut cannot cause the refusals that keep it in force. See journal/budget.md.
+// in larger batches. Only refusals cut it, and a cut may cost only half of what is refused. So it cannot cause the refusals
+// that keep it in force. See journal/one-rate-for-all-gateways.md.
 type budget struct {
 	units int64
 	isCut bool
 	cutAt time.Time
-	// shortAt is when the cut began, or last had a short round trip. nextCutAt is the earliest time for another.
-	shortAt, nextCutAt time.Time
-	// answerRate and refusalRate are in units a second. So is capacity, which is what was answered just before the cut.
-	answerRate, refusalRate, capacity float64
+	// isWidened is set while a cut is widened. isOpen is set while a lump is being given out.
+	isWidened, isOpen bool
+	// These rates are in units a second. totalRate is what the leader answers to all gateways. A cut is judged by that, since
+	// gateways that each defended their own rate would outbid each other until nothing was cut.
+	answerRate, refusalRate, totalRate float64
+	// capacity is totalRate as of just before the cut, or as of when it was last widened.
+	capacity float64
+	// decidedBytes and gateways are from the leader's last heartbeat.
+	decidedBytes, gateways uint64
 	// usualRoundTrip is that of the load which was served before refusals began.
 	usualRoundTrip time.Duration
 
 	// The other fields count from reviewedAt on. waited sums the round trips of the units that were answered.
-	reviewedAt        time.Time
-	answered, refused int64
-	waited            time.Duration
+	reviewedAt                 time.Time
+	answered, refused, decided int64
+	waited                     time.Duration
 }
 
 // observe is given the answer to a frame of that many units, which was sent behind others that were in flight.
 func (b *budget) observe(sent, now time.Time, unitsAhead, units int64) {
 	roundTrip := max(now.Sub(sent), time.Microsecond)
 	if b.answered == 0 && sent.After(b.reviewedAt) { // An idle time says nothing about the leader.
-		b.reviewedAt = sent
+		b.reviewedAt, b.decided = sent, 0
 	}
+	b.usualRoundTrip = cmp.Or(b.usualRoundTrip, roundTrip)
 	b.answered += units
 	b.waited += time.Duration(units) * roundTrip
 	if now.Sub(b.reviewedAt) >= reviewInterval {
@@ -71,48 +84,90 @@ func (b *budget) observe(sent, now time.Time, unitsAhead, units int64) {
 	}
 }
 
+// hear is given each heartbeat of the leader.
+func (b *budget) hear(m *protocol.Heartbeat, isSameLeader bool) {
+	if isSameLeader && m.DecidedBytes >= b.decidedBytes {
+		b.decided += int64(m.DecidedBytes/unitBytes - b.decidedBytes/unitBytes)
+	}
+	b.decidedBytes, b.gateways = m.DecidedBytes, m.Gateways
+}
+
 func (b *budget) measure(now time.Time, inFlight int64) {
 	fade := func(rate float64, units int64) float64 {
 		return (rate*rateMemory.Seconds() + float64(units)) / (rateMemory + now.Sub(b.reviewedAt)).Seconds()
 	}
 	b.answerRate, b.refusalRate = fade(b.answerRate, b.answered), fade(b.refusalRate, b.refused)
+	if b.decidedBytes == 0 {
+		b.decided = b.answered
+	}
+	b.totalRate = fade(b.totalRate, b.decided)
 	if hasRoom := inFlight < b.units*3/4; hasRoom && b.refused == 0 && !b.isCut {
 		// It rises only slowly, because a flood makes a queue even before it has used up the budget.
 		mean := b.waited / time.Duration(b.answered)
-		b.usualRoundTrip = min(mean, max(b.usualRoundTrip*9/8, cutSpan/5))
+		b.usualRoundTrip = min(mean, max(b.usualRoundTrip*33/32, cutSpan/5))
 	}
-	b.reviewedAt, b.answered, b.refused, b.waited = now, 0, 0, 0
+	b.reviewedAt, b.answered, b.refused, b.decided, b.waited = now, 0, 0, 0, 0
 }
 
 // review sets the budget. The leader has just answered all of inFlight units within one round trip.
 func (b *budget) review(now time.Time, inFlight int64, roundTrip time.Duration) {
-	isFlood := answeredPerRefused*b.refusalRate > b.answerRate
-	if !b.isCut || roundTrip <= shortRoundTrip {
-		b.shortAt = now
-	}
-	switch {
-	case !b.isCut:
-		if isFlood && !now.Before(b.nextCutAt) && inFlight >= b.units/2 { // With less, the gateway itself is short of cores.
-			b.isCut, b.cutAt, b.units = true, now, 0
-			b.capacity = float64(inFlight) / roundTrip.Seconds()
-			b.answerRate = b.capacity
-		}
-	case !isFlood || now.Sub(b.cutAt) >= maxCutTime:
-		b.isCut, b.nextCutAt = false, now.Add(settlingTime)
-	case now.Sub(b.shortAt) >= 2*settlingTime:
-		b.isCut, b.nextCutAt = false, now.Add(settlingTime+retryInterval).Truncate(retryInterval)
-	}
-	switch {
-	case !b.isCut:
-		b.units = wholeBudget(b.answerRate)
+	isOverload := answeredPerRefused*b.refusalRate > b.answerRate
+	if !isOverload {
+		b.isCut, b.units = false, wholeBudget(b.answerRate)
 		return
-	case now.Sub(b.cutAt) >= settlingTime && b.answerRate < keptShare*b.capacity:
-		b.units += b.units / 8
-	default:
-		b.units -= b.units / 32
 	}
-	least := unitsIn(min(max(cutSpan, 2*b.usualRoundTrip), wholeSpan), max(b.capacity, b.answerRate))
-	b.units = min(max(b.units, least), maxWholeBudget)
+	if !b.isCut {
+		if slowdown := float64(inFlight) / roundTrip.Seconds() / b.answerRate; slowdown < 0.75 { // The rates remember a burst.
+			b.answerRate, b.totalRate = slowdown*b.answerRate, slowdown*b.totalRate
+		}
+		b.isCut, b.isWidened, b.cutAt, b.units, b.capacity = true, false, now, 0, b.totalRate
+	}
+	b.adjustCut(now, roundTrip)
+}
+
+func (b *budget) adjustCut(now time.Time, roundTrip time.Duration) {
+	widenAt := now.Truncate(widenInterval)
+	widens := now.Sub(widenAt) < settlingTime && widenAt.Sub(b.cutAt) > 2*settlingTime
+	switch {
+	case widens && !b.isWidened:
+		b.units += b.units / 2
+	case widens:
+	case b.isWidened:
+		b.capacity = max(b.totalRate, (1-slowLoss)*b.capacity)
+		b.units -= b.units / 3
+	case now.Sub(b.cutAt) < settlingTime: // The leader still has the work of the whole budgets.
+		b.capacity += max(b.totalRate-b.capacity, 0) / 4
+		b.units -= b.units / 12
+	case b.isTooDeep(roundTrip):
+		b.units += b.units / 8
+		if roundTrip > quickRoundTrip { // If easing does not bring the capacity back, that has fallen.
+			b.capacity -= (b.capacity - min(b.totalRate, b.capacity)) / 16
+		}
+	default:
+		b.units -= b.units / 12
+	}
+	least := unitsIn(min(max(cutSpan, 2*b.usualRoundTrip), wholeSpan), b.answerRate)
+	b.units, b.isWidened = min(max(b.units, least), maxWholeBudget), widens
+}
+
+// isTooDeep reports whether a cut costs the network too much, or leaves this gateway too little.
+func (b *budget) isTooDeep(roundTrip time.Duration) bool {
+	loss := quickLoss
+	if roundTrip > quickRoundTrip {
+		loss = slowLoss
+	}
+	loss = min(loss, b.refusalRate/2/(b.answerRate+b.refusalRate))
+	isStarved := b.gateways > 0 && b.answerRate < leastShare*b.totalRate/float64(b.gateways)
+	return isStarved || b.totalRate < (1-loss)*b.capacity
+}
+
+// release returns how much of the room in the budget is to be used now.
+func (b *budget) release(room int64) int64 {
+	b.isOpen = room > 0 && (b.isOpen || !b.isCut || room >= min(b.units/lumpsPerBudget, maxLumpUnits))
+	if !b.isOpen {
+		return 0
+	}
+	return room
 }
 
 func wholeBudget(rate float64) int64 {
@@ -142,7 +197,7 @@ func (f *Forwarder[T]) Room(now time.Time) int64 {
 			room -= Units(len(queue[i].data))
 		}
 	}
-	return max(room, 0)
+	return f.budget.release(room)
 }
 
 func (f *Forwarder[T]) unitsInFlight() (units int64) {

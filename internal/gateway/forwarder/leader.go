@@ -36,6 +36,7 @@ func (f *Forwarder[T]) receiveHeartbeat(now time.Time, from string, m *protocol.
 			f.resendTimeout = minResendTimeout
 			f.newSession()
 		}
+		f.budget.hear(m, m.Epoch == f.epoch)
 		f.followLog(m.Log)
 		f.leader = from
 		f.epoch = m.Epoch

@@ -1,0 +1,61 @@
+# Gateways judge a cut by the leader's total rate
+
+In overload a gateway *cuts* its budget, which is what it may have under way at the leader, so that the queue stands where light
+clients can pass it ([budget.md](budget.md)). **Decided:** the leader's heartbeat says how much it has decided in all, and for how many
+gateways. A cut is eased by that shared figure. It begins with any lasting refusals, and is never given up while they last.
+
+## The problem
+
+With three gateways and three times the capacity, a light client's median was about 60 to 100 ms for two seconds, and then 150 to 850 ms.
+A log of each review showed why. A gateway eased its cut whenever *its own* rate fell below nine tenths of what it had been. What one
+gained the others lost, so they eased too. The round trip passed 150 ms, which marked the cut as futile, and that gateway took a whole
+budget for 16 s. That made the others' cuts futile as well. In the model's tests the gateways had begun with equal shares, and had no noise.
+
+## The design
+
+- **Any refusals above a 32nd of the answers cut the budget.** A cut may cost a tenth of the total, or a fifth once the round trip is over
+  50 ms, but only half of what is refused. So it cannot keep itself in force, and slight overload needs no exception.
+- **A gateway also eases while it has under 85% of an equal share.** That replaces the rule for futile cuts.
+- **The capacity follows the total up.** It falls if easing only lengthens the round trip. Every 4 s all gateways add 15 ms of work. That
+  replaces the whole budget of 0.7 s in every 30.
+- **A cut budget is given out in lumps**, so that frames and entries do not split ever further.
+- **In overload, a request goes out of turn only after 500 ms**, not 100. Nearly all of a flood's queue was older than 100 ms, so turns had a quarter of
+  the capacity. In the model, 100 clients with half of a fair share each waited 265 ms, and 126 with this change.
+- **A flood's refusals are written every 25 ms.** By a profile, a refusal cost 20 µs: 3 to read, 3.5 to parse, 7.5 to write, and 5 to wake a goroutine for
+  that. No sender is recovered, as before. We did not measure this change by itself.
+
+## Measured
+
+`go test ./e2e -run OverloadFigures -measure -v`, on 18 cores of a machine that others kept busy, with data in memory. 200 addresses offer three
+times the capacity for 10 s, to three gateways. The figures leave out the first two seconds. **Each row is one run.** The capacity is read from
+the ramp of the same run, and varied by half between runs, so compare shares and latencies, and not rates.
+
+| Confined | Version | Capacity | Served | Light client: medians of the seconds; longest |
+| --- | --- | --- | --- | --- |
+| The sequencers, to one core | before | 22,000 | 15,400 (70%) | 58 to 287; 733 ms |
+| | lumps and slight overload, by each gateway's own rate | 24,000 or more | 33,900 | 61 to 373; 629 ms |
+| | the total rate, but still with futile cuts | 21,000 | 21,000 | 245 to 547; 691 ms |
+| | without those | 20,000 | 19,000 | 32 to 79; about 270 ms |
+| | **and a capacity that follows the total** | 23,000 | 21,000 (91%) | 41 to 148; about 230 ms |
+| All nodes, to four cores | before | 25,000 | 20,300 (81%) | 104 to 855; 1,087 ms |
+| | lumps and slight overload | 27,000 | 24,900 | 85 to 501; 1,056 ms |
+| | the total rate, with futile cuts | 25,000 | 18,000 | 41 to 283; 536 ms |
+| | without those | 25,000 | 15,800 (63%) | 44 to 106; about 480 ms |
+| | **and a capacity that follows the total** | 28,000 | 24,300 (87%) | 49 to 166; about 410 ms |
+
+**The target of a p99 under 100 ms is met in the model, and missed on these starved nodes.** They have a p99 of 100 ms at nine tenths of their capacity,
+with no flood at all. With fixed budgets of 128, 256, 512, 1,024 and 4,096 units, and no lumps, the sequencers on one core served 14, 16, 17, 18 and 22
+thousand a second. So a short queue does cost such nodes throughput.
+
+## What failed
+
+- **A capacity that is measured once, at the cut.** One stall at that moment made it half of the truth, and 63% were served.
+- **A capacity that fades while the cut is eased.** On paper it ratchets down to nothing behind a long round trip.
+- **Calling easing useless when the rate has not risen.** The average still remembers its fall, so a leader 80 ms away served 56%. The round
+  trip must have grown too.
+- **The wait in the leader's queue as the signal.** Not built: on one core its median was 0.02 ms. The time goes by in sockets and in the scheduler.
+
+## What is left
+
+A load just at the capacity is refused nothing, and stands in a queue of up to 300 ms. No gateway can tell that from a leader that is late but keeps
+up, which a cut would harm ([bug 1120](bugs/1120-budget-starves-a-gateway.md)). A flood's first second looks like a burst.
