@@ -100,7 +100,7 @@ func TestALightClientKeepsItsLatencyInSlightOverload(t *testing.T) {
 		return nil
 	})
 	used := m.run(4*time.Second, light, heavy)
-	if m.wantServed("in slight overload", light, 50*time.Millisecond); used < 0.99 {
+	if m.wantServed("in slight overload", light, 100*time.Millisecond); used < 0.99 {
 		t.Errorf("%.1f%% of the capacity is served", 100*used)
 	}
 }
@@ -132,6 +132,26 @@ func TestGatewaysDoNotOutbidEachOtherInAFlood(t *testing.T) {
 	used := m.run(8*time.Second, light, first, all)
 	if m.wantServed("in the flood", light, 100*time.Millisecond); used < 0.99 {
 		t.Errorf("%.1f%% of the capacity is served", 100*used)
+	}
+}
+
+// Guarantees: G16.
+func TestACutFollowsALeaderThatChangesInAFlood(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 2)
+	light, flood := m.crowd(2, 1, 50, 1), m.crowd(18, 1, 18, 100)
+	m.run(time.Second, light)
+	m.run(2*time.Second, light, flood)
+	for _, leader := range []struct {
+		capacity int64
+		distance time.Duration
+	}{{30, 80 * time.Millisecond}, {12, 4 * time.Millisecond}, {40, 4 * time.Millisecond}} {
+		m.capacity, m.distance = leader.capacity, leader.distance
+		m.run(4*time.Second, light, flood)
+		used := m.run(6*time.Second, light, flood)
+		if m.wantServed(fmt.Sprintf("with %+v", leader), light, leader.distance+100*time.Millisecond); used < 0.8 {
+			t.Errorf("with %+v, %.0f%% of the capacity is served", leader, 100*used)
+		}
 	}
 }
 

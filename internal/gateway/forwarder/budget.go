@@ -36,9 +36,8 @@ const (
 	lumpsPerBudget, maxLumpUnits = 3, 256
 	// A cut is eased too while its gateway gets less than leastShare of an equal share of the leader.
 	leastShare = 0.85
-	// At each multiple of widenInterval on the clock, all gateways widen their cuts by half for settlingTime, to measure the
-	// capacity anew. One measurement lowers it by at most slowLoss.
-	widenInterval = 16 * time.Second
+	// At each multiple of widenInterval on the clock, all gateways widen their cuts a little, in case the leader can do more.
+	widenInterval = 4 * time.Second
 )
 
 // A budget is how many units a gateway may have under way at the leader. The rest waits in the gateway, where a light
@@ -48,15 +47,19 @@ const (
 // in larger batches. Only refusals cut it, and a cut may cost only half of what is refused. So it cannot cause the refusals
 // that keep it in force. See journal/one-rate-for-all-gateways.md.
 type budget struct {
-	units int64
-	isCut bool
-	cutAt time.Time
-	// isWidened is set while a cut is widened. isOpen is set while a lump is being given out.
-	isWidened, isOpen bool
+	units            int64
+	isCut            bool
+	cutAt, widenedAt time.Time
+	// easedSince is when the cut began to be eased, or was last judged, and easedFrom is from then. It is zero if the
+	// last review did not ease it.
+	easedSince time.Time
+	easedFrom  reading
+	// isOpen is set while a lump is being given out.
+	isOpen bool
 	// These rates are in units a second. totalRate is what the leader answers to all gateways. A cut is judged by that, since
 	// gateways that each defended their own rate would outbid each other until nothing was cut.
 	answerRate, refusalRate, totalRate float64
-	// capacity is totalRate as of just before the cut, or as of when it was last widened.
+	// capacity begins as totalRate at the cut. It follows that rate up, and down only while easing does not help.
 	capacity float64
 	// decidedBytes and gateways are from the leader's last heartbeat.
 	decidedBytes, gateways uint64
@@ -67,6 +70,12 @@ type budget struct {
 	reviewedAt                 time.Time
 	answered, refused, decided int64
 	waited                     time.Duration
+}
+
+// A reading is a budget's totalRate and round trip at one moment.
+type reading struct {
+	rate      float64
+	roundTrip time.Duration
 }
 
 // observe is given the answer to a frame of that many units, which was sent behind others that were in flight.
@@ -120,34 +129,38 @@ func (b *budget) review(now time.Time, inFlight int64, roundTrip time.Duration) 
 		if slowdown := float64(inFlight) / roundTrip.Seconds() / b.answerRate; slowdown < 0.75 { // The rates remember a burst.
 			b.answerRate, b.totalRate = slowdown*b.answerRate, slowdown*b.totalRate
 		}
-		b.isCut, b.isWidened, b.cutAt, b.units, b.capacity = true, false, now, 0, b.totalRate
+		b.isCut, b.cutAt, b.widenedAt, b.units, b.capacity = true, now, now, 0, b.totalRate
 	}
 	b.adjustCut(now, roundTrip)
 }
 
 func (b *budget) adjustCut(now time.Time, roundTrip time.Duration) {
-	widenAt := now.Truncate(widenInterval)
-	widens := now.Sub(widenAt) < settlingTime && widenAt.Sub(b.cutAt) > 2*settlingTime
+	b.capacity += max(b.totalRate-b.capacity, 0) / 8
+	isSettled := now.Sub(b.cutAt) >= settlingTime // Until then, the leader still has the work of the whole budgets.
 	switch {
-	case widens && !b.isWidened:
-		b.units += b.units / 2
-	case widens:
-	case b.isWidened:
-		b.capacity = max(b.totalRate, (1-slowLoss)*b.capacity)
-		b.units -= b.units / 3
-	case now.Sub(b.cutAt) < settlingTime: // The leader still has the work of the whole budgets.
-		b.capacity += max(b.totalRate-b.capacity, 0) / 4
-		b.units -= b.units / 12
-	case b.isTooDeep(roundTrip):
-		b.units += b.units / 8
-		if roundTrip > quickRoundTrip { // If easing does not bring the capacity back, that has fallen.
-			b.capacity -= (b.capacity - min(b.totalRate, b.capacity)) / 16
-		}
+	case isSettled && b.isTooDeep(roundTrip):
+		b.ease(now, roundTrip)
+	case isSettled && b.widenedAt.Before(now.Truncate(widenInterval)):
+		b.units, b.widenedAt = b.units+unitsIn(cutSpan/2, b.answerRate), now
 	default:
-		b.units -= b.units / 12
+		b.units, b.easedSince = b.units-b.units/12, time.Time{}
 	}
 	least := unitsIn(min(max(cutSpan, 2*b.usualRoundTrip), wholeSpan), b.answerRate)
-	b.units, b.isWidened = min(max(b.units, least), maxWholeBudget), widens
+	b.units = min(max(b.units, least), maxWholeBudget)
+}
+
+// ease widens a cut. If that has only made the round trip longer, the capacity has fallen.
+func (b *budget) ease(now time.Time, roundTrip time.Duration) {
+	b.units += b.units / 8
+	isJudged := now.Sub(b.easedSince) >= settlingTime/2+2*roundTrip
+	if !isJudged {
+		return
+	}
+	onlyQueues := b.totalRate < (1+quickLoss)*b.easedFrom.rate && roundTrip > b.easedFrom.roundTrip*5/4
+	if !b.easedSince.IsZero() && onlyQueues && !b.isStarved() {
+		b.capacity, b.units = b.totalRate, b.units/3
+	}
+	b.easedSince, b.easedFrom = now, reading{b.totalRate, roundTrip}
 }
 
 // isTooDeep reports whether a cut costs the network too much, or leaves this gateway too little.
@@ -157,8 +170,11 @@ func (b *budget) isTooDeep(roundTrip time.Duration) bool {
 		loss = slowLoss
 	}
 	loss = min(loss, b.refusalRate/2/(b.answerRate+b.refusalRate))
-	isStarved := b.gateways > 0 && b.answerRate < leastShare*b.totalRate/float64(b.gateways)
-	return isStarved || b.totalRate < (1-loss)*b.capacity
+	return b.isStarved() || b.totalRate < (1-loss)*b.capacity
+}
+
+func (b *budget) isStarved() bool {
+	return b.gateways > 0 && b.answerRate < leastShare*b.totalRate/float64(b.gateways)
 }
 
 // release returns how much of the room in the budget is to be used now.
