@@ -35,13 +35,13 @@ the ramp of the same run, and varied by half between runs, so compare shares and
 | The sequencers, to one core | before | 22,000 | 15,400 (70%) | 58 to 287; 733 ms |
 | | lumps and slight overload, by each gateway's own rate | 24,000 or more | 33,900 | 61 to 373; 629 ms |
 | | the total rate, but still with futile cuts | 21,000 | 21,000 | 245 to 547; 691 ms |
-| | without those | 20,000 | 19,000 | 32 to 79; about 270 ms |
-| | **and a capacity that follows the total** | 23,000 | 21,000 (91%) | 41 to 148; about 230 ms |
+| | without those | 20,000 | 19,000 | 32 to 79; 277 ms |
+| | **and a capacity that follows the total** | 23,000 | 21,000 (91%) | 41 to 148; 239 ms |
 | All nodes, to four cores | before | 25,000 | 20,300 (81%) | 104 to 855; 1,087 ms |
 | | lumps and slight overload | 27,000 | 24,900 | 85 to 501; 1,056 ms |
 | | the total rate, with futile cuts | 25,000 | 18,000 | 41 to 283; 536 ms |
-| | without those | 25,000 | 15,800 (63%) | 44 to 106; about 480 ms |
-| | **and a capacity that follows the total** | 28,000 | 24,300 (87%) | 49 to 166; about 410 ms |
+| | without those | 25,000 | 15,800 (63%) | 44 to 106; 484 ms |
+| | **and a capacity that follows the total** | 28,000 | 24,300 (87%) | 49 to 166; 412 ms |
 
 **The target of a p99 under 100 ms is met in the model, and missed on these starved nodes.** They have a p99 of 100 ms at nine tenths of their capacity,
 with no flood at all. With fixed budgets of 128, 256, 512, 1,024 and 4,096 units, and no lumps, the sequencers on one core served 14, 16, 17, 18 and 22
