@@ -7,9 +7,12 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/VictoriaMetrics/fastcache"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/ethdb"
+	"github.com/ethereum/go-ethereum/triedb"
 
 	"github.com/keelhaul/keelhaul/engine/pruning"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
@@ -21,6 +24,10 @@ type Engine struct {
 	chain  *core.BlockChain
 	db     ethdb.Database
 	pruner *pruning.Pruner
+	// The seals and the views read through these.
+	nodes cachedNodes
+	tries *triedb.Database
+	code  *state.CodeDB
 
 	plan     atomic.Pointer[plan]
 	wake     chan struct{} // tells the executor to follow the plan
@@ -55,7 +62,8 @@ var errNotFed = errors.New("the node has yet to name its open blocks")
 // New returns the engine of a chain that is stored in db. It executes no leg of an open block until Start is called.
 func New(chain *core.BlockChain, db ethdb.Database, pruner *pruning.Pruner) *Engine {
 	e := &Engine{chain: chain, db: db, pruner: pruner, wake: make(chan struct{}, 1), changed: make(chan struct{}), err: errNotFed}
-	e.blocks = map[uint64]*block{}
+	e.blocks, e.nodes, e.code = map[uint64]*block{}, cachedNodes{db, fastcache.New(nodeCacheBytes)}, state.NewCodeDB(db)
+	e.tries = triedb.NewDatabase(e.nodes, triedb.HashDefaults)
 	e.plan.Store(new(plan))
 	return e
 }

@@ -56,7 +56,7 @@ func (c countingReader) Account(address common.Address) (*types.StateAccount, er
 
 func TestAMissingAccountIsReadOnce(t *testing.T) {
 	r := newRig(t)
-	v, reads := must(viewOf(r.chain, r.chain.Genesis().Hash())), map[common.Address]int{}
+	v, reads := must(r.viewOf(r.chain.Genesis().Hash())), map[common.Address]int{}
 	v.sealed = countingReader{v.sealed, reads}
 	at := r.block(1).Context
 	b := must(newBlock(at, must(v.opening(at, nil))))

@@ -122,7 +122,7 @@ func (x *executor) moveTo(parent common.Hash) (err error) {
 	if x.sealed != nil {
 		below = x.sealed.header().Hash()
 	}
-	if x.sealed, err = viewOf(x.engine.chain, parent); err != nil {
+	if x.sealed, err = x.engine.viewOf(parent); err != nil {
 		return err
 	}
 	for len(x.open) > 0 {

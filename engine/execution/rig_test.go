@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/ethdb"
+	"github.com/ethereum/go-ethereum/triedb"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/engine/pruning"
@@ -111,6 +112,7 @@ func (r *rig) start(db ethdb.Database) {
 	r.disk = &faultyDB{Database: db}
 	chain := openChain(r.t, r.disk)
 	r.Engine = New(chain, r.disk, must(pruning.Open(chain, r.disk)))
+	r.tries = triedb.NewDatabase(r.disk, triedb.HashDefaults) // It has no cache either.
 	r.t.Cleanup(r.pruner.Close)
 	r.t.Cleanup(r.Start())
 }

@@ -24,12 +24,12 @@ func (e *Engine) Seal(order *engineapi.Order, sealed *engineapi.Sealed) error {
 	if number := order.Number - 1; number < e.pruner.Kept().States || e.chain.GetCanonicalHash(number) != order.Parent {
 		return errors.New("the engine keeps no state of the block's parent")
 	}
-	onParent, err := viewOf(e.chain, order.Parent)
+	onParent, err := e.viewOf(order.Parent)
 	if err != nil {
 		return err
 	}
 	parent, header, config := onParent.header(), newHeader(order.Context, order.Parent), e.chain.Config()
-	s, err := e.chain.StateAt(parent.Root, parent.Number, parent.Time)
+	s, err := e.stateAfter(parent)
 	if err != nil {
 		return err
 	}
@@ -117,28 +117,23 @@ func (e *Engine) awaitExecutor(wanted *engineapi.Block) (b *block) {
 // no such function for a block that it has not executed itself, so stock geth judges the result in the tests.
 func (e *Engine) store(header *types.Header, body *types.Body, receipts types.Receipts, s *state.StateDB) (*types.Block, error) {
 	var whole *types.Block
-	var hashing, writing errgroup.Group
+	var hashing errgroup.Group
 	hashing.Go(func() error {
 		whole = types.NewBlock(header, body, receipts, trie.NewStackTrie(nil))
 		return nil
 	})
-	root, update, err := s.CommitWithUpdate(e.chain.Config().Rules(header.Number, true, header.Time), header.Number.Uint64())
+	root, err := s.Commit(e.chain.Config().Rules(header.Number, true, header.Time), header.Number.Uint64())
 	if err := cmp.Or(err, hashing.Wait()); err != nil {
 		return nil, err
 	}
-	e.pruner.Protect(update.Nodes)
 	complete := whole.Header()
 	complete.Root = root
 	whole = whole.WithSeal(complete)
 
 	batch := e.db.NewBatch()
 	defer batch.Close()
-	writing.Go(func() error { return e.chain.TrieDB().Commit(root, false) })
 	rawdb.WriteBlock(batch, whole)
 	rawdb.WriteReceipts(batch, whole.Hash(), whole.NumberU64(), receipts)
-	if err := writing.Wait(); err != nil {
-		return nil, err
-	}
 	if err := batch.Write(); err != nil {
 		return nil, err
 	}

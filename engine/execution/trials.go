@@ -115,7 +115,7 @@ func (r *Reads) TryBundle(ctx context.Context, order engineapi.BundleTrial) (*ap
 func (r *Reads) viewFor(order *engineapi.BundleTrial, tried *api.TriedBundle) (v *view, err error) {
 	var payments evm.Credits
 	if order.Parent != nil {
-		v, err = viewOf(r.engine.chain, *order.Parent)
+		v, err = r.engine.viewOf(*order.Parent)
 	} else if pending, failure := r.engine.pendingState(); failure != nil {
 		err = failure
 	} else {

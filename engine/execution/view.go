@@ -34,16 +34,16 @@ type layerPart struct {
 }
 
 // viewOf returns the state after a sealed block.
-func viewOf(chain *core.BlockChain, hash common.Hash) (*view, error) {
-	header := chain.GetHeaderByHash(hash)
+func (e *Engine) viewOf(hash common.Hash) (*view, error) {
+	header := e.chain.GetHeaderByHash(hash)
 	if header == nil {
 		return nil, fmt.Errorf("the engine lacks the block %s", hash)
 	}
-	s, err := chain.StateAt(header.Root, header.Number, header.Time)
+	s, err := e.stateAfter(header)
 	if err != nil {
 		return nil, err
 	}
-	return &view{chain: chain, database: s.Database(), sealed: s.Reader(), headers: []*types.Header{header}}, nil
+	return &view{chain: e.chain, database: s.Database(), sealed: s.Reader(), headers: []*types.Header{header}}, nil
 }
 
 // header returns that of the view's last block.

@@ -69,7 +69,7 @@ func openLibrary(genesis *core.Genesis, listen netip.AddrPort) (*library, error)
 	// Package pruning deletes the old ones.
 	c.StateScheme, c.NoPruning, c.TransactionHistory = rawdb.HashScheme, true, 0
 	c.LogNoHistory = true // The library's index of logs cannot be pruned with the blocks, and took a ninth of the processor time.
-	c.DatabaseCache, c.TrieCleanCache, c.TrieDirtyCache, c.SnapshotCache, c.DatabaseHandles = 512, 307, 0, 205, handles/2
+	c.DatabaseCache, c.TrieCleanCache, c.TrieDirtyCache, c.SnapshotCache, c.DatabaseHandles = 512, 64, 0, 205, handles/2
 	c.Miner.GasCeil, c.EngineMaxReorgDepth, c.RPCEVMTimeout = evm.HeaderGasLimit, 0, engineapi.ReadTimeout
 	c.EthDiscoveryURLs, c.SnapDiscoveryURLs, c.TxPool.NoLocals = nil, nil, true
 	backend, err := eth.New(stack, &c)

@@ -27,13 +27,18 @@ import (
 	"github.com/keelhaul/keelhaul/engine/execution"
 	"github.com/keelhaul/keelhaul/engine/pruning"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
+	"github.com/keelhaul/keelhaul/internal/platform/heap"
 )
+
+// garbageBytes is about two seconds' worth at 5,000 transfers a second. The executor must help with each collection.
+const garbageBytes = 768 << 20
 
 func main() {
 	dir := flag.String("datadir", "", "the directory that `keelhaul engine` has prepared")
 	var listen netip.AddrPort
 	flag.TextVar(&listen, "listen", listen, "the address of the Engine API")
 	flag.Parse()
+	heap.Configure(heap.Settings{GarbageBytes: garbageBytes})
 	// With warnings, the library logs each call that reverts, with a reason of any length.
 	log.SetDefault(log.NewLogger(withoutFreezerErrors{log.NewTerminalHandlerWithLevel(os.Stderr, slog.LevelError, false)}))
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
@@ -82,7 +87,7 @@ func run(ctx context.Context, dir string, listen netip.AddrPort) (err error) {
 		return err
 	}
 	defer socket.Close()
-	states := &stateServer{library: l, genesis: &genesis, restored: make(chan struct{})}
+	states := &stateServer{library: l, genesis: &genesis, tries: execution.Tries(engine), restored: make(chan struct{})}
 	stopStates, err := states.serve()
 	if err != nil {
 		return err

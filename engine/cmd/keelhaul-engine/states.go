@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/log"
+	"github.com/ethereum/go-ethereum/triedb"
 
 	"github.com/keelhaul/keelhaul/engine/statecopy"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
@@ -28,6 +29,7 @@ const (
 type stateServer struct {
 	*library
 	genesis   *core.Genesis
+	tries     *triedb.Database
 	importing sync.Mutex
 	restored  chan struct{} // is closed once restoredDir is whole
 }
@@ -49,7 +51,7 @@ func (s *stateServer) export(w http.ResponseWriter, r *http.Request) {
 	db := s.eth.ChainDb()
 	err := db.SyncKeyValue() // So no power cut leaves the engine behind its own copy, to which it would lose its older blocks.
 	if err == nil {
-		err = statecopy.Export(r.Context(), db, s.eth.BlockChain().TrieDB(), common.HexToHash(r.PathValue("hash")), w)
+		err = statecopy.Export(r.Context(), db, s.tries, common.HexToHash(r.PathValue("hash")), w)
 	}
 	if err != nil {
 		if r.Context().Err() == nil {
