@@ -1054,7 +1054,7 @@ The command removes the last three from a bug that is no longer open.
 | 2761 | [A twin that is cut off from settlement gives up on a page, and seals another block](2761-a-cut-off-twin-gives-up-on-a-page.md) | fixed |
 | 2762 | [Members that have lost all disks ask for a witness, and do not name the recovery](2762-empty-members-ask-for-a-waiver-that-cannot-help.md) | fixed |
 | 2780 | [The loss of most sequencers' machines can go unnoticed, since their last receipts have no witness](2780-a-lost-majority-forgets-its-last-receipts-unnoticed.md) | fixed |
-| 2800 | [A stranger's slow contracts delay the first promise of every new sender](2800-slow-contracts-delay-a-new-senders-promise.md) | partly fixed |
+| 2800 | [A stranger's slow contracts delay the first promise of every new sender](2800-slow-contracts-delay-a-new-senders-promise.md) | limit |
 | 2801 | [An access list at `pending` sees zero for the hashes of sealed blocks](2801-an-access-list-at-pending-sees-no-block-hashes.md) | fixed |
 | 2802 | [Open blocks can keep what they read from a block that was then made anew](2802-open-blocks-outlive-a-block-that-is-made-anew.md) | fixed |
 | 2803 | [Calls of a deleted account run at 2.5 million gas a second](2803-a-missing-account-makes-a-contract-very-slow.md) | fixed |

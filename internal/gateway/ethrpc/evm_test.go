@@ -23,10 +23,12 @@ import (
 // promised is where the legs of an idleLeader end.
 var promised = protocol.Cursor{Block: 7, Next: 3}
 
-// An idleLeader has had no leg of any sender.
+// An idleLeader has had no leg of any sender, but for those whose address ends in their nonce.
 type idleLeader struct{ balanceLeader }
 
-func (idleLeader) Nonce(context.Context, int, common.Address) (uint64, error) { return 0, nil }
+func (idleLeader) Nonce(_ context.Context, _ int, sender common.Address) (uint64, error) {
+	return uint64(sender[common.AddressLength-1]), nil
+}
 
 func (idleLeader) CommitCursor(context.Context, int) (protocol.Cursor, error) {
 	return promised, nil
@@ -99,6 +101,28 @@ func TestANewSendersNonceWaitsForNoExecution(t *testing.T) {
 		block := map[string]any{"blockNumber": "pending", "isSender": isSender}
 		if err := jsonrpc.Call(t.Context(), url, &nonce, "eth_getTransactionCount", common.Address{1}, block); (nonce == "0x0") != isSender {
 			t.Errorf("with %v the nonce is %q, and the error %v", block, nonce, err)
+		}
+	}
+}
+
+func TestATransferBetweenKeysIsEstimatedWithoutAnExecution(t *testing.T) {
+	url := serveEVM(t, map[string]func(jsonrpc.Params) any{
+		"keelhaul_atPending": func(jsonrpc.Params) any { return "0x1" },
+		"eth_estimateGas": func(p jsonrpc.Params) any {
+			if !strings.Contains(string(p[2]), `"balance":"0x7"`) || strings.Contains(string(p[0]), "gas") {
+				return refusal.InsufficientFunds
+			}
+			return "0x5208"
+		},
+	})
+	key, unknown := common.Address{19: 1}, common.Address{1}
+	for i, tx := range []map[string]any{
+		{"from": key, "to": key}, // Only this one needs no pending state.
+		{"from": key, "to": unknown}, {"from": unknown, "to": key}, {"from": key}, {"from": key, "to": key, "gas": "0x1"},
+	} {
+		var gas string
+		if err := jsonrpc.Call(t.Context(), url, &gas, "eth_estimateGas", tx); err != nil || (gas == "0x5208") != (i == 0) {
+			t.Errorf("%v needs %s, and the error is %v", tx, gas, err)
 		}
 	}
 }

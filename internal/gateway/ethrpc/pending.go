@@ -134,7 +134,8 @@ func namesTag(parameter json.RawMessage, tag string) bool {
 // A trial holds the parameters of a method that tries a transaction.
 type trial struct {
 	tx struct {
-		From                          *common.Address
+		From, To                      *common.Address
+		Data, Input                   hexutil.Bytes
 		Value, GasPrice, MaxFeePerGas *hexutil.Big
 	}
 	block         json.RawMessage
@@ -167,6 +168,11 @@ func (e *endpoint) trialMethod(name, defaultBlock string) jsonrpc.Method {
 		err := p.Bind(&t.tx, new(&t.block), new(&t.overrides), &t.blockOverride)
 		switch isPending := err == nil && namesPending(t.block); {
 		case isPending && e.isEVM():
+			if name == "eth_estimateGas" {
+				if gas, isKnown := e.estimateBetweenKeys(ctx, &t, p[0]); isKnown {
+					return gas, nil
+				}
+			}
 			result, err := e.relayAtPending(ctx, name, slices.Concat(p[:1], jsonrpc.Params{t.block}, p[min(2, len(p)):]))
 			if err == nil && name == "eth_estimateGas" && t.needsBalance() {
 				err = e.awaitFunds(ctx, &t, result.(jsonrpc.Encoded))
