@@ -36,6 +36,8 @@ type Request struct {
 	Receipt   *Receipt `rlp:"nil"`
 	// IsBound is set if the legs are bound, and the request names its penalty and its beneficiary.
 	IsBound bool `rlp:"optional"`
+	// AsksResults is set if the answer waits for the legs' results, and HasResults if it has a success for each leg on an EVM chain.
+	AsksResults, HasResults bool `rlp:"optional"`
 }
 
 // Done returns when the request ended.

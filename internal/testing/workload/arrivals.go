@@ -41,6 +41,7 @@ type Arrival struct {
 	NextBlockOnly  bool
 	IsBound        bool
 	AwaitsDelivery bool
+	AsksResults    bool
 	Legs           []Leg
 }
 
@@ -63,6 +64,7 @@ func (w *Workload) Arrivals(g *genesis.Genesis) iter.Seq[Arrival] {
 				a := t.draw(random)
 				if slices.ContainsFunc(a.Legs, func(l Leg) bool { return g.Chains[l.Chain].IsEVM() }) {
 					a.Sender %= TokenHolders
+					a.AsksResults = t.results > 0 && random.Float64() < t.results
 				}
 				serial++
 				a.Serial = serial
@@ -98,12 +100,13 @@ type traffic struct {
 	kinds, legs, chains, transactions weightedChoice
 	senders, recipients               accountPicker
 	nextBlockOnly, bound, delivered   float64
+	results                           float64
 }
 
 func (w *Workload) traffic(phase int, g *genesis.Genesis) *traffic {
 	m := w.mix(phase)
 	t := &traffic{
-		workload: w, nextBlockOnly: *m.NextBlockOnly, bound: *m.Bound, delivered: *m.Delivered,
+		workload: w, nextBlockOnly: *m.NextBlockOnly, bound: *m.Bound, delivered: *m.Delivered, results: *m.Results,
 		senders: newAccountPicker(w.Accounts, *m.Senders), recipients: newAccountPicker(w.Accounts, *m.Recipients),
 	}
 	for _, share := range []float64{1, m.Noise.Duplicate, m.Noise.Conflict, m.Noise.Overspend, m.Noise.Invalid, m.Noise.Hijack} {

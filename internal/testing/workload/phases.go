@@ -99,6 +99,7 @@ func (w *Workload) mix(phase int) Mix {
 	m.Senders = cmp.Or(m.Senders, w.Senders, new(Skew))
 	m.Recipients = cmp.Or(m.Recipients, w.Recipients, new(Skew))
 	m.NextBlockOnly = cmp.Or(m.NextBlockOnly, w.NextBlockOnly, new(0.0))
+	m.Results = cmp.Or(m.Results, w.Results, new(0.0))
 	m.Delivered = cmp.Or(m.Delivered, w.Delivered, new(0.0))
 	m.Bound = cmp.Or(m.Bound, w.Bound, new(0.0))
 	m.Noise = cmp.Or(m.Noise, w.Noise, new(Noise))

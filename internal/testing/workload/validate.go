@@ -155,6 +155,9 @@ func (w *Workload) validateMix(p *problems, name string, m Mix) {
 	if m.NextBlockOnly != nil {
 		p.requireFraction(name+"nextBlockOnly", *m.NextBlockOnly)
 	}
+	if m.Results != nil {
+		p.requireFraction(name+"results", *m.Results)
+	}
 	if m.Delivered != nil {
 		p.requireFraction(name+"delivered", *m.Delivered)
 	}

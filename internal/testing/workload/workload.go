@@ -68,6 +68,7 @@ type Mix struct {
 	NextBlockOnly *float64        `json:"nextBlockOnly,omitempty"`
 	Bound         *float64        `json:"bound,omitempty"`
 	Delivered     *float64        `json:"delivered,omitempty"`
+	Results       *float64        `json:"results,omitempty"`
 	Noise         *Noise          `json:"noise,omitempty"`
 }
 

@@ -113,6 +113,7 @@ func (k *checker) read(a *answer) bool {
 	case got.problem != nil:
 		r.Outcome, r.Problem = history.Garbled, got.problem.Error()
 	default:
+		r.HasResults = r.AsksResults && k.hasResults(r.Request, a.text)
 		k.requests, k.receipts = append(k.requests, answeredRequest{r, a.client}), append(k.receipts, got.receipt)
 		return true
 	}

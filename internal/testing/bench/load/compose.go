@@ -158,6 +158,9 @@ func (g *Generator) compose(requests ...*request) {
 		if r.arrival.NextBlockOnly {
 			r.call = append(r.call, `,"maxBlocksAhead":"0x1"`...)
 		}
+		if r.AsksResults = r.arrival.AsksResults; r.AsksResults {
+			r.call = append(r.call, `,"result":true`...)
+		}
 		if r.arrival.AwaitsDelivery {
 			r.call = append(r.call, `,"waitFor":"delivered"`...)
 		}

@@ -61,6 +61,19 @@ func (g *Generator) paidGas(leg *history.Leg) uint64 {
 	return params.TxGas + uint64(40*len(data)-30*bytes.Count(data, []byte{0}))
 }
 
+// hasResults reports whether each transfer of a request has the result of a success, with its one log.
+func (k *checker) hasResults(r *history.Request, answer []byte) bool {
+	parsed, _ := k.parser.ParseBytes(answer) // It has been read before.
+	results := parsed.GetArray("result", "results")
+	for i, leg := range r.Legs {
+		isSuccess := i < len(results) && string(results[i].GetStringBytes("status")) == "0x1" && len(results[i].GetArray("logs")) == 1
+		if k.Generator.run.Genesis.Chains[leg.Chain].IsEVM() && !isSuccess {
+			return false
+		}
+	}
+	return true
+}
+
 // DeployToken deploys the token of an EVM chain, and gives its holders tokens and ether. The hottest senders get more.
 func (g *Generator) DeployToken(ctx context.Context, chain int) error {
 	rules, key := &g.run.Genesis.Chains[chain], crypto.ToECDSAUnsafe(common.FromHex(funderKey))

@@ -30,6 +30,10 @@ type Report struct {
 	// ReceiptLatencyMs covers the requests that got a receipt, and BundleLatencyMs those of them with several legs.
 	ReceiptLatencyMs map[string]float64 `json:"receiptLatencyMs"`
 	BundleLatencyMs  map[string]float64 `json:"bundleLatencyMs"`
+	// ResultLatencyMs covers the requests that ask for results, which LatencyMs leaves out. WithoutResults counts those that were
+	// refused, or lacked a result. Each counts as the timeout.
+	ResultLatencyMs map[string]float64 `json:"resultLatencyMs"`
+	WithoutResults  uint64             `json:"withoutResults"`
 	// CalmLatencyMs is LatencyMs without the requests that were made during a fault, or in the settleTime after it.
 	CalmLatencyMs map[string]float64 `json:"calmLatencyMs"`
 	// LatenessMs is the part of the latency before a request was first written to a socket.

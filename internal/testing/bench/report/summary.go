@@ -47,6 +47,9 @@ func (r *Report) printTraffic(w io.Writer) {
 	if r.BundleLatencyMs["max"] > 0 {
 		fmt.Fprintf(w, "  of bundles' receipts\t%s\n", describeMs(r.BundleLatencyMs))
 	}
+	if r.ResultLatencyMs["max"] > 0 {
+		fmt.Fprintf(w, "  with results\t%s; %d got none, and count as timeouts\n", describeMs(r.ResultLatencyMs), r.WithoutResults)
+	}
 	if len(r.Refused) > 0 {
 		fmt.Fprintf(w, "  of refusals alone\t%s; %d were needless, and count as timeouts above\n",
 			describeMs(r.RefusalLatencyMs), r.NeedlessRefusals)

@@ -24,6 +24,7 @@ type tally struct {
 
 	latency, lateness, toSeal   Histogram
 	receipts, bundles, refusals Histogram
+	results                     Histogram
 	phases                      []Histogram
 	alone                       map[*Chain]*Histogram // of the receipts with one leg
 	seconds, windows            []Histogram           // by scheduled time; windows count from the first measured phase
@@ -119,21 +120,15 @@ func (t *tally) add(r *history.Request) {
 			t.report.NeedlessRefusals++
 		}
 	}
-	t.phases[index].Add(latency)
-	t.seconds[r.Scheduled/second].Add(latency)
 	t.report.Seconds[r.Scheduled/second].add(r)
-	isCalm := phase.Measured
-	for i := range t.faults {
-		isCalm = !t.faults[i].add(r.Scheduled, latency) && isCalm
-	}
-	if isCalm {
-		t.calm.Add(latency)
-	}
 	if phase.Measured {
 		t.report.add(r)
-		t.latency.Add(latency)
 		t.lateness.Add(r.Lateness)
-		t.windows[r.Scheduled.Since(t.measured[0].from)/windowLength].Add(latency)
+	}
+	if !r.AsksResults {
+		t.addLatency(r, index, latency)
+	} else if phase.Measured {
+		t.addResults(r)
 	}
 	switch r.Outcome {
 	case history.Promised:
@@ -145,6 +140,34 @@ func (t *tally) add(r *history.Request) {
 		for i := range r.Legs {
 			phase.Chains[r.Legs[i].Chain].LegsRefused++
 		}
+	}
+}
+
+// addLatency counts how long a request of the phase with that index has waited for its answer.
+func (t *tally) addLatency(r *history.Request, index int, latency history.Time) {
+	t.phases[index].Add(latency)
+	t.seconds[r.Scheduled/second].Add(latency)
+	isMeasured := t.report.Phases[index].Measured
+	isCalm := isMeasured
+	for i := range t.faults {
+		isCalm = !t.faults[i].add(r.Scheduled, latency) && isCalm
+	}
+	if isCalm {
+		t.calm.Add(latency)
+	}
+	if isMeasured {
+		t.latency.Add(latency)
+		t.windows[r.Scheduled.Since(t.measured[0].from)/windowLength].Add(latency)
+	}
+}
+
+// addResults is addLatency for a measured request that has asked for results.
+func (t *tally) addResults(r *history.Request) {
+	if r.HasResults {
+		t.results.Add(r.Latency)
+	} else {
+		t.results.Add(history.TimeOf(history.Timeout))
+		t.report.WithoutResults++
 	}
 }
 
@@ -215,6 +238,7 @@ func (t *tally) finish() {
 		r.ReceiptsPerSecond = float64(r.Receipts) / measured.Duration().Seconds()
 	}
 	r.LatencyMs = t.latency.percentiles()
+	r.ResultLatencyMs = t.results.percentiles()
 	r.LatenessMs = t.lateness.percentiles()
 	r.ReceiptLatencyMs, r.BundleLatencyMs = t.receipts.percentiles(), t.bundles.percentiles()
 	r.RefusalLatencyMs = t.refusals.percentiles()
