@@ -54,7 +54,7 @@ type addChainCmd struct {
 	chainFlags
 	ChainID  uint64  `name:"chain-id" required:"" placeholder:"N" help:"The chain's EIP-155 ID, which no chain of the network may ever have had."`
 	SlotMs   *uint32 `placeholder:"MS" help:"The time between two blocks, from 200 to 12000 (default: slotMs of the genesis). It never changes."`
-	EVM      bool    `help:"Run contracts, on go-ethereum. The gas limit is then 150000000 by default, and a slot at least 1000 ms."`
+	EVM      bool    `help:"Run contracts, on go-ethereum. The gas limit is then 700000000 by default, and a slot at least 1000 ms."`
 	Host     string  `help:"The name or IP address of the chain's machine. It is required with --config."`
 	Zone     string  `help:"The zone of the chain's machine."`
 	HTTPPort uint16  `name:"http-port" placeholder:"P" help:"The node's port for HTTP (default: the first that is free on that host)."`

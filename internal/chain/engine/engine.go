@@ -8,6 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // An Engine executes a chain's blocks. All else is the same for every engine: the State orders the legs, voids those
@@ -19,6 +20,8 @@ type Engine interface {
 	Execute(*Order) (result *Execution, isReady bool)
 	// Err says why the chain should get no more promises for now, or is nil.
 	Err() error
+	// Executed returns the sum of the gas limits of those legs of an unsealed block that have run for good. It must not wait.
+	Executed(promise.BlockNumber) (gas uint64)
 }
 
 // An Order is a block that takes no more legs. It never changes.
@@ -58,6 +61,8 @@ type Simulated struct{}
 func (Simulated) Execute(*Order) (*Execution, bool) { return nil, true }
 
 func (Simulated) Err() error { return nil }
+
+func (Simulated) Executed(promise.BlockNumber) uint64 { return 0 }
 
 // WithFillers returns the transactions of an EVM block with these legs. nonce is that of the first filler.
 func WithFillers(chainID uint64, legs []blockstore.Leg, nonce uint64) [][]byte {

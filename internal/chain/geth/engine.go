@@ -57,8 +57,9 @@ type Engine struct {
 	wanted   atomic.Pointer[engine.Order]
 	wake     chan struct{} // tells run that wanted has changed
 	finished atomic.Pointer[finishedOrder]
-	failure  atomic.Pointer[error]     // why the last attempt has failed, or nil
-	unfit    atomic.Pointer[error]     // the result of the last look at the engine's head
+	failure  atomic.Pointer[error] // why the last attempt has failed, or nil
+	unfit    atomic.Pointer[error] // the result of the last look at the engine's head
+	progress atomic.Pointer[engineapi.Progress]
 	dueAt    atomic.Pointer[time.Time] // when an engine that works has ended the attempt that is under way, or nil
 }
 
@@ -92,6 +93,22 @@ func (e *Engine) Execute(order *engine.Order) (*engine.Execution, bool) {
 		}
 	}
 	return nil, false
+}
+
+// Executed implements Engine.
+func (e *Engine) Executed(number promise.BlockNumber) uint64 {
+	return (*cmp.Or(e.progress.Load(), new(engineapi.Progress)))[uint64(number)]
+}
+
+// readProgress returns nil unless the engine answers.
+func (e *Engine) readProgress(ctx context.Context) *engineapi.Progress {
+	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
+	defer cancel()
+	progress := new(engineapi.Progress)
+	if e.reads.call(ctx, e.Client, engineapi.MethodProgress, engineapi.None{}, progress) != nil {
+		return nil
+	}
+	return progress
 }
 
 // checkHead returns an error if the engine is down, hangs or has lost blocks. So the chain stops getting promises at once, and
@@ -137,6 +154,11 @@ func (e *Engine) Run(ctx context.Context) {
 	defer e.feeder.link.close()
 	defer others.Wait()
 	others.Go(func() { e.feed(ctx) })
+	others.Go(func() {
+		for ; ctx.Err() == nil; rpcclient.Sleep(ctx, pollInterval/2) {
+			e.progress.Store(e.readProgress(ctx))
+		}
+	})
 	if e.Disk != nil {
 		others.Go(func() { e.keepCopy(ctx) })
 	}

@@ -22,7 +22,7 @@
 //   - complete.go tells of which blocks the chain is sure to hold every leg.
 //   - sources.go chooses the sequencer from which legs are pulled, and answers Pings. saving.go acknowledges them.
 //   - verify.go and state.go check legs, charge their senders and seal blocks. execute.go has them executed.
-//   - outlook.go tells an EVM chain's engine of the legs that are not sealed.
+//   - outlook.go tells an EVM chain's engine of the legs that are not sealed, and executed.go the sequencers of its progress.
 //   - finality.go posts blocks to settlement, and checks the chain's blocks against the final ones.
 //   - announcements.go holds back the blocks for which the record may have news, and cashbook.go the payouts.
 //   - keepers.go tells which blocks have been copied.

@@ -180,6 +180,8 @@ func (r *evmRig) Append(record []byte) uint64 {
 func (r *evmRig) Sync(done func()) { done() }
 func (r *evmRig) Err() error       { return nil }
 
+func (r *evmRig) Executed(number promise.BlockNumber) uint64 { return r.adapter.Executed(number) }
+
 func (r *evmRig) Execute(order *engine.Order) (*engine.Execution, bool) {
 	if r.upTo(9) == 0 { // geth first gets a block that the chain then loses.
 		_, err := r.adapter.ExecuteNow(r.t.Context(), &engine.Order{Header: order.Header, Legs: order.Legs[:len(order.Legs)/2]})

@@ -95,7 +95,7 @@ func (c *Chain) sealEvidence(now time.Time) sealEvidence {
 		b := s.unsealed[n-1]
 		e.held, e.deadline, e.lastDeadline = b.Header.Number, b.deadline, b.lastDeadline
 		if s.Rules().IsEVM() {
-			e.execution = blocksToExecute(g, b.Header.GasUsed) // Until the seal, that is the sum of the legs' limits.
+			e.execution = blocksToExecute(g, b.Header.GasUsed-c.gasDone(b)) // Until the seal, GasUsed is the sum of the legs' limits.
 		}
 	}
 	e.height, e.grace = c.finality.height, g.GraceBlocks

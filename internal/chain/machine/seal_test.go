@@ -124,6 +124,8 @@ func TestAnEVMBlockStopsWaitingInTimeForItsExecution(t *testing.T) {
 		Want(t, "the last block while slow calls have time to spare", sealable(true, nineSeconds), 0)
 		r.runWithSettlement(2*time.Second, protocol.Cursor{})
 		Want(t, "the last block with slow calls", sealable(true, nineSeconds), 1)
+		r.UseEngine(quickEngine{})
+		Want(t, "the last block with calls that have run", sealable(true, nineSeconds), 0)
 		Want(t, "the last block with one transfer", sealable(true, 21_000), 0)
 		Want(t, "the last block of a chain without contracts", sealable(false, nineSeconds), 0)
 	})

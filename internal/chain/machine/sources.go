@@ -334,6 +334,7 @@ func (c *Chain) sendPong(now time.Time, r *replica) {
 		Intent:    c.intent(now),
 		Stalled:   c.isStalled(now),
 		CutOff:    c.isCutOff(now),
+		Executed:  c.describeExecuted(),
 		Forgotten: s.sealed[0].Header.Number,
 	})
 }

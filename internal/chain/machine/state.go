@@ -230,7 +230,7 @@ func (s *State) executeAll(legs []blockstore.Leg, b *Block, txs []verifiedTx, co
 	for group := range slices.Chunk(txs, prefetchGroup) {
 		s.prefetchAccounts(group)
 		for i := range group {
-			if s.mayLackCredits(b, &group[i]) {
+			if s.mayLackCredits(b, &group[i]) || s.Rules().IsEVM() && b.isFullForEthereum() {
 				return legs
 			}
 			legs = append(legs, s.execute(b, &group[i], counts))

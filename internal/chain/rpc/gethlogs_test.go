@@ -80,6 +80,8 @@ func (r *gethReadsRig) Append(record []byte) uint64 {
 
 func (r *gethReadsRig) Err() error { return nil }
 
+func (r *gethReadsRig) Executed(promise.BlockNumber) uint64 { return 0 }
+
 func (r *gethReadsRig) Execute(order *engine.Order) (*engine.Execution, bool) {
 	result, err := r.engine.ExecuteNow(r.T.Context(), order)
 	Want(r.T, "error", err, nil)

@@ -20,9 +20,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
-// HeaderGasLimit is the gas limit in every header. Legs and fillers each take at most genesis.MaxEVMGasLimit, so no
-// block is over half full, and the base fee stays.
-const HeaderGasLimit = 4 * genesis.MaxEVMGasLimit
+// HeaderGasLimit is the gas limit in every header. No block is over half full, so the base fee stays.
+const HeaderGasLimit = 2e9
 
 // NewHeader returns a header that has the fields which are the same in all blocks.
 func NewHeader() *types.Header {

@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// DefaultEVMGasLimit holds 2,000 transfers of a token to new holders, with room to spare.
-	DefaultEVMGasLimit = 150e6
-	// MaxEVMGasLimit keeps a block within Ethereum's 8 MiB, even if fillers take all positions that its legs leave.
-	MaxEVMGasLimit = 500e6
+	// DefaultEVMGasLimit holds 10,000 transfers of a token to new holders, with room to spare.
+	DefaultEVMGasLimit = MaxEVMGasLimit
+	// MaxEVMGasLimit keeps a block within Ethereum's 8 MiB, even if fillers take the place of its smallest legs.
+	MaxEVMGasLimit = 700e6
+	// MaxEVMGasLimitOfRelease5 is the most that the nodes of that release accept.
+	MaxEVMGasLimitOfRelease5 = 500e6
 	// EVMBaseFee is the base fee in the headers of an EVM chain, in wei. EIP-1559 never lowers a base fee of 7 wei, and
 	// never raises it while blocks are at most half full. So no promised leg can come to offer too little.
 	EVMBaseFee = 7

@@ -71,6 +71,22 @@ type Pong struct {
 	CutOff bool `pb:"70"`
 	// Saved is nil from a node of release 5, which has all that it holds on disk.
 	Saved *Saved `pb:"400"`
+	// Executed is nil unless the node has an EVM, and an engine that works.
+	Executed *Executed `pb:"651"`
+}
+
+// Executed says how far an EVM chain has got through its legs.
+type Executed struct {
+	Sealed promise.BlockNumber `pb:"1"` // the last block that the engine has sealed
+	Gas    uint64              `pb:"2"` // how much gas of the later blocks counts as done
+}
+
+// Lesser returns the report that is less far, or the only one.
+func (e *Executed) Lesser(other *Executed) *Executed {
+	if e == nil || other != nil && (other.Sealed < e.Sealed || other.Sealed == e.Sealed && other.Gas < e.Gas) {
+		return other
+	}
+	return e
 }
 
 // Saved says how far a node has fsynced its legs.
@@ -164,4 +180,6 @@ type ChainStatus struct {
 	// Stalled says that no node of the chain is known that can seal, and is not cut off. See Pong.
 	Stalled bool   `pb:"55"`
 	Saved   *Saved `pb:"400"`
+	// Executed is that of the slower node, since the other may die.
+	Executed *Executed `pb:"651"`
 }

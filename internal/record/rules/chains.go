@@ -34,6 +34,8 @@ func (s *State) rulesAfter(tx *record.OperatorTx, timeMs int64) (*genesis.Genesi
 		return nil, errors.New("the chains cannot change until every node is upgraded; then run keelhaul admin finish-upgrade")
 	case terms == nil || !tx.Kind.ConcernsChain():
 		return nil, errors.New("an operator transaction names a chain if, and only if, it adds, changes or removes one")
+	case s.Release() < genesis.Release6 && terms.GasLimit > genesis.MaxEVMGasLimitOfRelease5 && namesAnEVMChain(g, terms):
+		return nil, errors.New("until keelhaul admin finish-upgrade, an EVM chain needs a gas limit of at most 500000000")
 	case tx.Kind == record.AddChain:
 		c := terms.Chain()
 		c.Unfunded, c.GuardsVault = s.ConservesEther(), c.IsEVM() && s.Release() >= genesis.Release6
@@ -54,6 +56,11 @@ func (s *State) rulesAfter(tx *record.OperatorTx, timeMs int64) (*genesis.Genesi
 		}
 	}
 	return s.setChain(chain, cmp.Or(terms.GasLimit, c.GasLimit), feeRecipient, timeMs)
+}
+
+func namesAnEVMChain(g *genesis.Genesis, terms *record.ChainTerms) bool {
+	chain := g.ChainByName(terms.Name)
+	return terms.Engine == genesis.EVM || chain >= 0 && g.Chains[chain].IsEVM()
 }
 
 // applyChainTx gives effect to a checked operator transaction about a chain.

@@ -35,7 +35,7 @@ func TestTheBlockOfAnEVMChainMustBeWhatItsEthereumHeaderSays(t *testing.T) {
 		"position 0 holds another":      func(p *parts) { p.hashes[0] = common.Hash{} },
 		"position 1 holds another":      func(p *parts) { p.hashes[1] = common.Hash{1} },
 		"was built for other legs":      func(p *parts) { p.ethereum.Extra = []byte{1} },
-		"is larger than its gas allows": func(p *parts) { p.body.Credits = make([]byte, 2<<20) },
+		"is larger than its gas allows": func(p *parts) { p.body.Credits = make([]byte, genesis.DefaultEVMGasLimit/evm.MinGasPerCreditByte+1) },
 		"is no Ethereum block":          func(p *parts) { p.ethereum = nil },
 	} {
 		p := parts{ethereum: evm.NewHeader()}

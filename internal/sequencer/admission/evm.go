@@ -24,7 +24,7 @@ const (
 	// price, so a wallet's larger call waits for the next block's share instead.
 	suggestedCallGas = 1_000_000
 
-	// Gas that is not final has a bound, which anyone can reach with limits that cost little. Beyond it lies a reserve of
+	// Gas that has yet to be executed has a bound, which anyone can reach with limits that cost little. Beyond it lies a reserve of
 	// 1/reserveDivisor of that, for legs with at most maxTransferGas, which can run next to no code. Its price rises as that
 	// of a backlog does, and all of it costs 21 ether at the default base fee.
 	reserveDivisor   = 16
@@ -103,16 +103,6 @@ func (c *chain) hasShareInNextBlock(txs []ethtx.Tx) bool {
 
 func (c *chain) unpaidShare() uint64 { return c.GasLimit / unpaidShareDivisor }
 
-// openGas returns the gas of the promised legs that are not final.
-func (c *chain) openGas() (gas uint64) {
-	for _, b := range c.blocks {
-		if b.Number > c.Final {
-			gas += b.used.gas
-		}
-	}
-	return gas
-}
-
 // maxOpenGas returns the gas that the slowest contracts get through in two thirds of the grace period, to the millisecond.
 // With more, a user could make the chain miss its deadlines, and collect the penalties.
 func maxOpenGas(g *genesis.Genesis) uint64 {
@@ -129,7 +119,7 @@ func reserveLoad(g *genesis.Genesis, gas uint64) load {
 // priceOfExecution returns the minimum gas price at which a leg gets geth's time, as part of legs that take that space.
 // isForSale is false if they might not be executed in time.
 func (b *Book) priceOfExecution(c *chain, tx *ethtx.Tx, space usage) (price uint64, isForSale bool) {
-	gas := c.openGas() + space.gas
+	gas := c.gasToExecute() + space.gas
 	if gas <= maxOpenGas(b.genesis) {
 		return c.BaseFee, true
 	}
@@ -150,7 +140,7 @@ func (c *chain) suggestedOnEVM(g *genesis.Genesis, used usage, usual uint64) uin
 	if used.unpaidGas >= c.unpaidShare()*3/4 {
 		usual = priceOfLimit(usual, suggestedCallGas, params.TxGas)
 	}
-	if gas := c.openGas(); gas >= maxOpenGas(g)/20*19 {
+	if gas := c.gasToExecute(); gas >= maxOpenGas(g)/20*19 {
 		return max(usual, c.reservePrice(reserveLoad(g, gas)+reserveHeadroom, maxTransferGas))
 	}
 	return usual

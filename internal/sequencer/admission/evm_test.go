@@ -17,7 +17,7 @@ import (
 // newEVMRig returns a rig whose Ferrow has an EVM. Only account 1 has ether there.
 func newEVMRig(t *testing.T) *rig {
 	return newRig(t, func(g *genesis.Genesis) {
-		g.Chains[ferrow].Engine, g.Chains[ferrow].GasLimit = genesis.EVM, genesis.DefaultEVMGasLimit
+		g.Chains[ferrow].Engine, g.Chains[ferrow].GasLimit = genesis.EVM, 150e6
 		g.Alloc = map[common.Address]*uint256.Int{{1}: genesis.Ether(100)}
 	})
 }
@@ -53,6 +53,27 @@ func TestNoMoreGasIsPromisedThanSlowContractsRunInTime(t *testing.T) {
 	r.refused(refusal.ChainLagging, r.request(heavy(fit)))
 	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 15})
 	r.promised(heavy(fit))
+}
+
+// Guarantees: G55.
+func TestGasThatAChainHasExecutedIsSoldAgain(t *testing.T) {
+	r, next := newEVMRig(t), uint64(0)
+	wantSold := func(legs int, done protocol.Executed) {
+		t.Helper()
+		r.windows[ferrow].Executed = done
+		for range legs {
+			r.promised(spend{from: 1, nonce: next, gas: 10e6, price: 100 * gwei})
+			next++
+		}
+		r.refused(refusal.ChainLagging, r.request(spend{from: 1, nonce: next, gas: 10e6, price: 100 * gwei}))
+	}
+	wantSold(34, protocol.Executed{})
+	wantSold(3, protocol.Executed{Sealed: 4, Gas: 30e6})
+	r.windows[ferrow].First = 7
+	wantSold(14, protocol.Executed{Sealed: 5, Gas: 20e6})
+	// A report from before a block became final may count that block's gas a second time.
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 15})
+	wantSold(0, protocol.Executed{Sealed: 4, Gas: 150e6})
 }
 
 func TestOnlyAFinalBlocksCreditsPayAnyone(t *testing.T) {

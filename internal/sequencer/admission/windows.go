@@ -28,6 +28,8 @@ type BlockWindow struct {
 
 	// Skip is how many chains a list of windows leaves out before this one.
 	Skip uint8 `rlp:"optional"`
+	// Executed is zero unless the chain has an EVM, and Rules11 are in force.
+	Executed protocol.Executed `rlp:"optional"`
 }
 
 // Equal reports whether two windows of one chain say the same.
@@ -43,10 +45,11 @@ type windowTerms struct {
 	First, Due promise.BlockNumber
 	SealHeight uint64
 	Healthy    bool
+	Executed   protocol.Executed `rlp:"optional"`
 }
 
 func (w *BlockWindow) terms() windowTerms {
-	return windowTerms{w.First, w.Due, w.SealHeight, w.Healthy}
+	return windowTerms{w.First, w.Due, w.SealHeight, w.Healthy, w.Executed}
 }
 
 // BlockWindows are in the order of their chains. They can make up most of an entry's header, so they are decoded without
@@ -123,6 +126,9 @@ func (w *BlockWindow) decode(fields []byte) (err error) {
 	var skip uint64
 	if err == nil && len(fields) > 0 {
 		skip, fields, err = rlp.SplitUint64(fields)
+	}
+	if err == nil && len(fields) > 0 {
+		err, fields = rlp.DecodeBytes(fields, &w.Executed), nil
 	}
 	if err != nil || skip > math.MaxUint8 || len(fields) > 0 {
 		return wire.ErrMalformed

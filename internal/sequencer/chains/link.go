@@ -132,6 +132,7 @@ func (c *nodeLink) ownStatus(now time.Time) protocol.ChainStatus {
 		Sequence:  c.lastPong.Sequence,
 		Stalled:   c.lastPong.Stalled,
 		Saved:     c.lastPong.Saved,
+		Executed:  c.lastPong.Executed,
 	}
 }
 

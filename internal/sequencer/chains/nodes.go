@@ -63,6 +63,7 @@ func (c *chainLink) ownStatus(now time.Time) protocol.ChainStatus {
 	}
 	best.Sequence = max(best.Sequence, other.Sequence)
 	if other.Known && other.DelayMs <= timing.Millis(twinClockDelay) {
+		best.Executed = best.Executed.Lesser(other.Executed)
 		best.Stalled = best.Stalled && (other.Stalled || isOtherCutOff)
 		best.ArrivalMs = max(best.ArrivalMs, other.ArrivalMs-other.DelayMs+best.DelayMs)
 	}

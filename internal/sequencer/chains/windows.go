@@ -126,6 +126,9 @@ func (w *WindowChooser) chooseWindow(now time.Time, chain int, commitMargin time
 		return window, 0
 	}
 	window.First = lastClosed + 1
+	if status.Executed != nil && w.book.Rules() >= admission.Rules11 {
+		window.Executed = *status.Executed
+	}
 
 	untilSealMs := g.SealMs(chain, window.First) - chainMs
 	statusAgeMs := now.Sub(w.settlement.StatusAt()).Milliseconds()

@@ -30,6 +30,8 @@ const (
 	MethodAwait = "Engine.Await"
 	// MethodResults takes some promise.Leg, and returns an api.EarlyResult for each, once it knows one or after ResultsWait.
 	MethodResults = "Engine.Results"
+	// MethodProgress returns a Progress.
+	MethodProgress = "Engine.Progress"
 	// MethodSeal takes an Order, stores its block as the engine's head, and returns a Sealed. The parent may be the head or any
 	// ancestor of it whose state is kept.
 	MethodSeal = "Engine.Seal"
@@ -91,6 +93,9 @@ type OpenBlock struct {
 	// Kept is how many legs the block keeps from the last Feed. Legs has those after them.
 	Kept int
 }
+
+// A Progress has, by the number of an open block, the sum of the gas limits of its legs that have run, and will not run again.
+type Progress map[uint64]uint64
 
 // An Order is a block to seal. Its result depends on no Feed.
 type Order struct {

@@ -1,0 +1,49 @@
+package machine
+
+import (
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+)
+
+// sealSpeedup is how many times as fast as the slowest contracts a seal gets through gas, if all of that has written slots.
+const sealSpeedup = 8
+
+// gasDone returns how much of an unsealed block's gas counts as done. What its seal may take does not.
+func (c *Chain) gasDone(b *Block) uint64 {
+	executed := min(b.Header.GasUsed, c.engine.Executed(b.Header.Number))
+	return executed - executed/sealSpeedup
+}
+
+// describeExecuted returns Pong.Executed.
+func (c *Chain) describeExecuted() *protocol.Executed {
+	s := c.state
+	if !s.Rules().IsEVM() || c.engine.Err() != nil {
+		return nil
+	}
+	done := &protocol.Executed{Sealed: s.Head().Header.Number}
+	for _, b := range s.unsealed {
+		done.Gas += c.gasDone(b)
+	}
+	return done
+}
+
+// isFullForEthereum reports whether one more position might make an unsealed EVM block invalid, by its size or by its base fee.
+// No honest sequencer fills a block that far, since it counts a void position's leg, where the chain counts nothing.
+func (b *Block) isFullForEthereum() bool {
+	const fillerBytes, bytesAroundALeg, bytesAroundAllLegs = 112, 4, 64 << 10
+	positions := uint64(len(b.Hashes))
+	voids := positions - b.transfers.count()
+	gas := b.Header.GasUsed + voids*params.TxGas + ethtx.MaxGas
+	bytes := b.bytes + voids*fillerBytes + positions*bytesAroundALeg + ethtx.MaxBytes + bytesAroundAllLegs
+	return gas > evm.HeaderGasLimit/2 || bytes > params.MaxBlockSize
+}
+
+func (list transferList) count() uint64 {
+	if len(list) == 0 {
+		return 0
+	}
+	return uint64((len(list)-1)*transfersPerPage + len(list[len(list)-1]))
+}

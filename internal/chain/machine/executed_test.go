@@ -1,0 +1,41 @@
+package machine
+
+import (
+	"math"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+
+	. "github.com/keelhaul/keelhaul/internal/chain/chaintest"
+	"github.com/keelhaul/keelhaul/internal/chain/engine"
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A quickEngine has run every leg.
+type quickEngine struct{ engine.Simulated }
+
+func (quickEngine) Executed(promise.BlockNumber) uint64 { return math.MaxUint64 }
+
+func TestAnEVMBlockHoldsAllThatIsSoldAndNoMoreFillersThanEthereumAllows(t *testing.T) {
+	const positions, leastLegBytes = genesis.MaxEVMGasLimit / params.TxGas, 90
+	const mostBytes = genesis.MaxEVMGasLimit / genesis.GasPerByte
+	// The book has sold all positions and all bytes, and every small leg is void.
+	sold := &Block{bytes: mostBytes - positions*leastLegBytes}
+	sold.Hashes = make([]common.Hash, positions)
+	Want(t, "whether an honest block is full", sold.isFullForEthereum(), false)
+
+	g := genesis.Default(GenesisTime)
+	g.Chains[0].UseEVM()
+	fillerBytes := uint64(len(evm.Filler(1<<32, 1<<32)))
+	for _, legs := range []*Block{{bytes: mostBytes}, {}} {
+		if legs.bytes == 0 {
+			legs.Header.GasUsed = genesis.MaxEVMGasLimit
+		}
+		fillers := uint64(len(NewState(g, 0).executeAll(nil, legs, make([]verifiedTx, positions), new(Counts))))
+		isValid := legs.Header.GasUsed+fillers*params.TxGas <= evm.HeaderGasLimit/2 && legs.bytes+fillers*fillerBytes < params.MaxBlockSize
+		Want(t, "whether a block with void positions beyond its limits is valid", isValid, true)
+	}
+}
