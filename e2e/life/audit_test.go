@@ -99,7 +99,7 @@ func (l *life) checkLeg(ctx context.Context, chain client.Chain, leg promise.Leg
 	var tx struct{ Hash common.Hash }
 	err := jsonrpc.Call(ctx, l.chainURL(chain.Name), &tx, "eth_getTransactionByBlockNumberAndIndex",
 		hexutil.Uint64(leg.BlockNumber), hexutil.Uint64(leg.Position))
-	if errors.Is(err, refusal.Pruned) && !chain.EVM && time.Since(l.client.Network().Seal(leg)) > retainFor {
+	if errors.Is(err, refusal.Pruned) && time.Since(l.client.Network().Seal(leg)) > retainFor {
 		return nil
 	}
 	if err == nil && tx.Hash != leg.TxHash {
