@@ -11,6 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/chain/moving"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -55,10 +56,12 @@ type addChainCmd struct {
 	ChainID  uint64  `name:"chain-id" required:"" placeholder:"N" help:"The chain's EIP-155 ID, which no chain of the network may ever have had."`
 	SlotMs   *uint32 `placeholder:"MS" help:"The time between two blocks, from 200 to 12000 (default: slotMs of the genesis). It never changes."`
 	EVM      bool    `help:"Run contracts, on go-ethereum. The gas limit is then 700000000 by default, and a slot at least 1000 ms."`
-	Host     string  `help:"The name or IP address of the chain's machine. It is required with --config."`
-	Zone     string  `help:"The zone of the chain's machine."`
-	HTTPPort uint16  `name:"http-port" placeholder:"P" help:"The node's port for HTTP (default: the first that is free on that host)."`
-	PeerPort uint16  `placeholder:"P" help:"The node's port for other nodes (default: the first that is free on that host)."`
+	FeeShare *uint64 `placeholder:"PERCENT" help:"The fee recipient's share of the fees: at most 50, or 100 with --import (default: 50). It never changes."`
+	importFlags
+	Host     string `help:"The name or IP address of the chain's machine. It is required with --config."`
+	Zone     string `help:"The zone of the chain's machine."`
+	HTTPPort uint16 `name:"http-port" placeholder:"P" help:"The node's port for HTTP (default: the first that is free on that host)."`
+	PeerPort uint16 `placeholder:"P" help:"The node's port for other nodes (default: the first that is free on that host)."`
 }
 
 func (c *addChainCmd) terms() (*record.ChainTerms, error) {
@@ -75,6 +78,11 @@ func (c *addChainCmd) terms() (*record.ChainTerms, error) {
 	terms.ChainID, terms.BaseFee = c.ChainID, genesis.DefaultBaseFee
 	if c.EVM {
 		terms.Engine = genesis.EVM
+	}
+	if c.FeeShare != nil {
+		if terms.FeeSharePercent = *c.FeeShare; terms.FeeSharePercent == 0 {
+			return nil, errors.New("give --fee-share a number above 0, or leave out --fee-recipient")
+		}
 	}
 	if c.SlotMs != nil {
 		if terms.SlotMs = *c.SlotMs; terms.SlotMs == 0 {
@@ -109,11 +117,18 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if _, err := findGeth(); err != nil && c.EVM && parent.Dir != "" {
 		return err
 	}
+	brought, err := c.read(c.EVM)
+	if err != nil {
+		return err
+	}
+	if brought != nil {
+		terms.BroughtRoot, terms.BroughtDigest = brought.Root, brought.Digest
+	}
 	s, err := parent.connectForChains(ctx)
 	if err != nil {
 		return err
 	}
-	needsSurety := transit.NeedsSurety(s.Genesis, terms.Chain().FeeRecipient)
+	needsSurety := transit.NeedsSurety(s.Genesis, new(terms.Chain()), terms.Chain().FeeRecipient)
 	if needsSurety {
 		if err := monitor.New(s.Network, 2*time.Second).Poll(ctx).CheckIsUpgraded(); err != nil {
 			return err
@@ -122,11 +137,11 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	added, hasNode := s.Node(c.Name)
 	lacksOnlyStart := hasNode && parent.Dir != "" && !devnet.HasStarted(parent.Dir, c.Name) && isRegistered(s.Current(), terms)
 	if !lacksOnlyStart {
-		if added, err = s.addChain(ctx, terms, wanted); err != nil {
+		if added, err = s.addChain(ctx, terms, wanted, brought); err != nil {
 			return err
 		}
 	}
-	if s.chain(c.Name).Unfunded {
+	if s.chain(c.Name).Unfunded && brought == nil {
 		fmt.Printf("%s starts without ether. Payouts bring it there, as with keelhaul payout --chain %[1]s.\n", c.Name)
 	}
 	if needsSurety {
@@ -155,7 +170,9 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 }
 
 // addChain registers a chain, unless an interrupted command has done that, and adds its node to the configuration.
-func (s *settlementClient) addChain(ctx context.Context, terms *record.ChainTerms, wanted config.NewNode) (added config.Node, err error) {
+func (s *settlementClient) addChain(
+	ctx context.Context, terms *record.ChainTerms, wanted config.NewNode, brought *moving.Import,
+) (added config.Node, err error) {
 	if _, hasNode := s.Node(terms.Name); !hasNode && isRegistered(s.Current(), terms) {
 		err = s.awaitGateways(ctx)
 	} else {
@@ -167,7 +184,10 @@ func (s *settlementClient) addChain(ctx context.Context, terms *record.ChainTerm
 	if err != nil {
 		return added, err
 	}
-	if err = s.SaveChains(); err == nil {
+	if err = s.SaveChains(); err == nil && brought != nil {
+		err = brought.Write(s.ImportDir(terms.Name), s.Current(), s.Current().ChainByName(terms.Name))
+	}
+	if err == nil {
 		added, err = config.AddNode(s.Dir, wanted)
 	}
 	if err != nil {
@@ -179,7 +199,7 @@ func (s *settlementClient) addChain(ctx context.Context, terms *record.ChainTerm
 // isRegistered reports whether the network has an open chain with exactly these terms.
 func isRegistered(g *genesis.Genesis, terms *record.ChainTerms) bool {
 	return slices.ContainsFunc(g.Chains, func(c genesis.Chain) bool {
-		c.StartMs, c.Unfunded, c.GuardsVault = 0, false, false
+		c.StartMs, c.Unfunded, c.GuardsVault = 0, c.HasBroughtState(), false
 		return reflect.DeepEqual(c, terms.Chain())
 	})
 }
@@ -235,6 +255,7 @@ type removeChainCmd struct {
 	Name             string       `arg:"" help:"The chain's name. No other chain can ever use its name or its ID."`
 	Abandon          *etherAmount `placeholder:"ETHER" help:"The most ether that may end with the chain, because contracts hold it or no node of the chain is up (default: none)."`
 	AbandonContracts bool         `help:"Let an EVM chain's contracts end with it, with their tokens and all other state."`
+	KeepsState       bool         `help:"The chain goes on elsewhere with its balances, after keelhaul leave. So none moves to the ledger."`
 	gatewayFlags
 }
 
@@ -280,7 +301,9 @@ func (c *removeChainCmd) closeAndEmpty(ctx context.Context, s *settlementClient)
 		fmt.Printf("This network is for tests, so the balances on %s end with it.\n", c.Name)
 		return c.close(ctx, s)
 	}
-	exit := &chainExit{settlementClient: s, name: c.Name, gateways: c.gatewaysOf(s.Network), mayAbandonContracts: c.AbandonContracts}
+	exit := &chainExit{settlementClient: s, name: c.Name, gateways: c.gatewaysOf(s.Network)}
+	exit.keepsState = c.KeepsState || s.chain(c.Name).HasBroughtState()
+	exit.mayAbandonContracts = c.AbandonContracts || c.KeepsState
 	ctx = trustingGateways(ctx, s.Network)
 	if c.Abandon != nil {
 		exit.mayAbandon = c.Abandon.wei

@@ -36,6 +36,8 @@ type chainExit struct {
 	// mayAbandon is the most ether that the operator lets end with the chain.
 	mayAbandon          uint256.Int
 	mayAbandonContracts bool
+	// keepsState says that no balance moves, since they go on elsewhere, or since the chain has brought ether of its own.
+	keepsState bool
 
 	follower *outsider.Follower // nil if no node of the chain is up
 }
@@ -74,7 +76,7 @@ func (e *chainExit) check(ctx context.Context) error {
 		return n.Role == config.ChainRole && node.ChainName() == e.name && n.State != monitor.Down
 	}
 	status, err := e.status(ctx)
-	if err == nil && slices.ContainsFunc(overview.Nodes, isUp) {
+	if err == nil && !e.keepsState && slices.ContainsFunc(overview.Nodes, isUp) {
 		err = e.follow(ctx)
 	}
 	if err != nil {

@@ -53,6 +53,10 @@ func (e *chainExit) balances(ctx context.Context, status *exitStatus) ([]ledger.
 // balancesWithin is balances for a chain whose supply at the follower's block is only known to lie from least to most.
 func (e *chainExit) balancesWithin(ctx context.Context, status *exitStatus, least, most uint256.Int) ([]ledger.Account, error) {
 	var losses exitLosses
+	if e.keepsState {
+		losses.add(uint256.Int(status.Supply), "the ledger would no longer redeem the %s that it has paid there, which their owners should withdraw")
+		return nil, e.checkLosses(&losses, e.chain(e.name).IsEVM())
+	}
 	if e.follower == nil {
 		losses.add(uint256.Int(status.Supply), "no node of the chain is up to tell whose the %s are, so start one")
 		hasHadEther := status.Supply != hexutil.U256{} || status.Deposited != hexutil.U256{}

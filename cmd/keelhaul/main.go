@@ -55,6 +55,7 @@ type cli struct {
 	Status     statusCmd  `cmd:"" group:"Run it on any hosts" help:"Show the status of a network, and fail if the network has a problem."`
 	Targets    targetsCmd `cmd:"" group:"Run it on any hosts" help:"List the nodes as scrape targets for Prometheus."`
 	Admin      adminCmd   `cmd:"" group:"Run it on any hosts" help:"Hand over the leadership, pause a chain, add or remove a chain or a gateway, replace a machine, or resume after the loss of most sequencers' disks."`
+	Leave      leaveCmd   `cmd:"" group:"Run it on any hosts" help:"Turn one disk of an EVM chain into a directory on which stock geth goes on, without the network."`
 	Backup     backupCmd  `cmd:"" group:"Run it on any hosts" help:"Copy the record and every chain from a running network."`
 	Recover    recoverCmd `cmd:"" group:"Run it on any hosts" help:"Bring back a stopped network whose settlement disks are lost, damaged or rolled back."`
 

@@ -28,10 +28,11 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A tally is a network whose chain Quay has a contract that counts its calls.
+// A tally is a network whose EVM chain has a contract that counts its calls.
 type tally struct {
 	*harness.Network
 	t        *testing.T
+	chain    string
 	user     person
 	contract common.Address
 	calls    int64
@@ -44,7 +45,7 @@ var factory = common.HexToAddress("0x4e59b44847b379578588920cA78FbF26c0B4956C")
 
 func startTally(t *testing.T, tuning func(*config.Tuning)) *tally {
 	harness.LinkGeth(t, harness.Binary)
-	n := &tally{t: t, user: newPerson("user")}
+	n := &tally{t: t, chain: "quay", user: newPerson("user")}
 	n.contract = crypto.CreateAddress2(factory, common.Hash{}, crypto.Keccak256(tallyFactoryInput[common.HashLength:]))
 	n.Network = harness.Start(t, devnet.Options{EVM: []string{"quay"}, Gateways: 1, Tuning: tuning, Genesis: func(g *genesis.Genesis) {
 		g.Chains = g.Chains[g.ChainByName("quay"):][:2]
@@ -61,8 +62,8 @@ func (n *tally) send(to common.Address, data []byte, meanwhile func()) promise.L
 	must(n.t, err)
 	var receipt *promise.Receipt
 	sender := c.Pipeline(n.t.Context(), n.user.key)
-	harness.Eventually(n.t, "quay gives a promise", func() (err error) {
-		receipt, err = sender.Send(client.Options{}, client.Call{Chain: "quay", To: to, Data: data, Gas: 90_000}).Wait()
+	harness.Eventually(n.t, n.chain+" gives a promise", func() (err error) {
+		receipt, err = sender.Send(client.Options{}, client.Call{Chain: n.chain, To: to, Data: data, Gas: 90_000}).Wait()
 		return err
 	})
 	meanwhile()
@@ -80,7 +81,7 @@ func (n *tally) count(meanwhile func()) {
 	n.calls++
 	harness.Eventually(n.t, "the count can be read", func() error {
 		var count common.Hash
-		err := jsonrpc.Call(n.t.Context(), quayURL(n.Network), &count, "eth_getStorageAt", n.contract, "0x0", "latest")
+		err := jsonrpc.Call(n.t.Context(), n.Gateway(0)+"/chain/"+n.chain, &count, "eth_getStorageAt", n.contract, "0x0", "latest")
 		if err == nil && count != common.BigToHash(big.NewInt(n.calls)) {
 			n.t.Fatalf("the count is %s after %d calls", count, n.calls)
 		}
@@ -101,7 +102,7 @@ func (n *tally) wipe(targets ...string) {
 }
 
 // TestAChainThatHasPrunedKeepsItsContracts waits until no disk has the block that made a contract. Then it takes the engine's disk,
-// then the node's too, and then every disk but a backup.
+// then the node's too, and then every disk but a backup. At last the chain leaves, from a member's copy.
 // Guarantees: G42, G56.
 func TestAChainThatHasPrunedKeepsItsContracts(t *testing.T) {
 	t.Parallel()
@@ -149,4 +150,5 @@ func TestAChainThatHasPrunedKeepsItsContracts(t *testing.T) {
 	defer successor.Stop()
 	n.Network = &harness.Network{Network: successor, Dir: n.Dir}
 	n.count(func() {})
+	n.leave(filepath.Join(devnet.DataDir(n.Dir, "settlement-1"), "copies", "quay"))
 }

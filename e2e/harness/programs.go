@@ -55,16 +55,16 @@ func BuildCommit(t *testing.T, commit string) string {
 	return filepath.Join(dir, "bin", "keelhaul")
 }
 
-// LinkGeth puts the engine beside a keelhaul command until the test ends. A command of an earlier release gets stock geth.
+// LinkGeth puts the engine beside a keelhaul command. A command of an earlier release gets stock geth.
 func LinkGeth(t *testing.T, binary string) {
 	t.Helper()
 	name := geth.ProgramName
 	if binary != Binary {
 		name = gethtest.Stock
 	}
-	link := filepath.Join(filepath.Dir(binary), name)
-	Must(t, os.Symlink(gethtest.Program(t, name), link))
-	t.Cleanup(func() { os.Remove(link) })
+	if err := os.Symlink(gethtest.Program(t, name), filepath.Join(filepath.Dir(binary), name)); !os.IsExist(err) { // Tests share it.
+		Must(t, err)
+	}
 }
 
 // Must fails the test at once if err is not nil.

@@ -22,6 +22,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/engine/pruning"
+	"github.com/keelhaul/keelhaul/engine/statecopy"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -82,11 +83,11 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func firstBlock(t *testing.T) *core.Genesis {
+func firstBlock(t *testing.T) *statecopy.Genesis {
 	g := genesis.Default(time.Unix(1_800_000_000, 0))
 	g.Alloc = map[common.Address]*uint256.Int{alice: genesis.Ether(100)}
 	g.Chains[0].UseEVM()
-	var first core.Genesis
+	var first statecopy.Genesis
 	if err := json.Unmarshal(evm.GenesisFile(g, 0), &first); err != nil {
 		t.Fatal(err)
 	}
@@ -96,7 +97,7 @@ func firstBlock(t *testing.T) *core.Genesis {
 func openChain(t *testing.T, db ethdb.Database) *core.BlockChain {
 	// Without caches, every read reaches the database.
 	config := &core.BlockChainConfig{ArchiveMode: true, StateScheme: rawdb.HashScheme, TxLookupLimit: -1}
-	chain := must(core.NewBlockChain(db, firstBlock(t), beacon.New(ethash.NewFaker()), config))
+	chain := must(core.NewBlockChain(db, &firstBlock(t).Genesis, beacon.New(ethash.NewFaker()), config))
 	t.Cleanup(chain.Stop)
 	return chain
 }

@@ -47,9 +47,12 @@ func (p *progress) write(w ethdb.KeyValueWriter) error {
 	return w.Put(progressKey, encoded)
 }
 
-// WriteKept notes in the batch of a new database that it begins with a later block than the genesis.
-func WriteKept(batch ethdb.KeyValueWriter, kept engineapi.Kept) {
-	_ = (&progress{Kept: kept, Deleted: kept.Blocks - min(kept.Blocks, VisibleHashes)}).write(batch) // A batch fails only when it is written.
+// WriteKept notes in a new database what it lacks from the start.
+func WriteKept(w ethdb.KeyValueWriter, kept engineapi.Kept) {
+	// The library's own functions take a failed write in the same way.
+	if err := (&progress{Kept: kept, Deleted: kept.Blocks - min(kept.Blocks, VisibleHashes)}).write(w); err != nil {
+		log.Crit("Cannot write to the database", "err", err)
+	}
 }
 
 // A Pruner prunes one database. Only one seal at a time may call Protect and Advance.

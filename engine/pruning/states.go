@@ -58,10 +58,8 @@ func (p *Pruner) beginCycle(base *types.Header) {
 			c.needed.add(hash)
 			live += uint64(len(encoded))
 		}}
-		// By the genesis' state, the library tells which scheme a database has.
-		if err = triewalk.State(c.ctx, p.chain.TrieDB(), p.chain.Genesis().Root(), visitor); err == nil {
-			err = triewalk.State(c.ctx, p.chain.TrieDB(), base.Root, visitor)
-		}
+		c.needed.add(p.chain.Genesis().Root()) // By that node, stock geth tells which scheme a database has.
+		err = triewalk.State(c.ctx, p.chain.TrieDB(), base.Root, visitor)
 		return err
 	}
 	p.start("states", mark, func() {

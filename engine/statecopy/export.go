@@ -3,19 +3,16 @@
 // A copy has these parts, in this order:
 //
 //   - an evm.StateHead, in RLP, which names the block;
-//   - the block with its receipts, and the headers that BLOCKHASH can see from it, in RLP;
+//   - evm.StateBlocks, in RLP: the block with its receipts, and the headers that BLOCKHASH can see from it;
 //   - entries, each with a kind, a key of 32 bytes, the length of its value as a varint, and that value. Accounts are in the
 //     order of their hashed addresses. Each is followed by its code, unless an earlier one has that, and by its slots in order;
-//   - an entry of the kind endEntry.
+//   - an entry of the kind evm.EndEntry.
 //
 // Every byte is checked against the block's hash, so a copy may come from anywhere.
 package statecopy
 
 import (
-	"bufio"
-	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"io"
 
@@ -23,7 +20,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethdb"
-	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/ethereum/go-ethereum/triedb"
 
 	"github.com/keelhaul/keelhaul/engine/pruning"
@@ -31,21 +27,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 )
 
-// The kinds of entries.
-const (
-	accountEntry byte = iota + 1 // the hash of an address, and the account in the library's slim RLP
-	codeEntry                    // the hash of some code, and that code
-	slotEntry                    // the hash of a slot's key, and the RLP of its value
-	endEntry
-)
-
-// blocks is the second part of a copy.
-type blocks struct {
-	Block    *types.Block
-	Receipts types.Receipts
-	// Ancestors has the block's parent, then that one's, and so on.
-	Ancestors []*types.Header
-}
+// blocks adds to a copy's second item what needs the library's tries.
+type blocks evm.StateBlocks
 
 // Export writes a copy of the state after a block. nodes is the database of tries in db.
 func Export(ctx context.Context, db ethdb.Database, nodes *triedb.Database, hash common.Hash, to io.Writer) error {
@@ -53,35 +36,12 @@ func Export(ctx context.Context, db ethdb.Database, nodes *triedb.Database, hash
 	if err != nil {
 		return err
 	}
-	w := bufio.NewWriterSize(to, 1<<16) // It keeps its first error.
-	if err := cmp.Or(rlp.Encode(w, evm.StateHead{Version: evm.StateVersion, Number: b.Block.NumberU64(), Hash: hash}), rlp.Encode(w, b)); err != nil {
+	w, readCode := evm.NewStateWriter(to, (*evm.StateBlocks)(b)), func(hash common.Hash) []byte { return rawdb.ReadCode(db, hash) }
+	writeAccount := func(key common.Hash, a *types.StateAccount) error { return w.Account(key, a, readCode) }
+	if err := triewalk.State(ctx, nodes, b.Block.Root(), triewalk.Visitor{Account: writeAccount, Slot: w.Slot}); err != nil {
 		return err
 	}
-	var entry []byte
-	write := func(kind byte, key common.Hash, value []byte) error {
-		entry = append(binary.AppendUvarint(append(append(entry[:0], kind), key[:]...), uint64(len(value))), value...)
-		_, err := w.Write(entry)
-		return err
-	}
-	hasCode := map[common.Hash]bool{types.EmptyCodeHash: true}
-	err = triewalk.State(ctx, nodes, b.Block.Root(), triewalk.Visitor{
-		Account: func(key common.Hash, a *types.StateAccount) error {
-			codeHash := common.BytesToHash(a.CodeHash)
-			if err := write(accountEntry, key, types.SlimAccountRLP(*a)); err != nil || hasCode[codeHash] {
-				return err
-			}
-			code := rawdb.ReadCode(db, codeHash)
-			if hasCode[codeHash] = true; len(code) == 0 {
-				return fmt.Errorf("the code %s cannot be read", codeHash)
-			}
-			return write(codeEntry, codeHash, code)
-		},
-		Slot: func(key common.Hash, value []byte) error { return write(slotEntry, key, value) },
-	})
-	if err != nil {
-		return err
-	}
-	return cmp.Or(write(endEntry, common.Hash{}, nil), w.Flush())
+	return w.Close()
 }
 
 func readBlocks(db ethdb.Database, hash common.Hash) (*blocks, error) {

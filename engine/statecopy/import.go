@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -20,7 +19,6 @@ import (
 	"github.com/ethereum/go-ethereum/ethdb/pebble"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/ethereum/go-ethereum/trie"
-	"github.com/ethereum/go-ethereum/triedb"
 
 	"github.com/keelhaul/keelhaul/engine/pruning"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
@@ -34,33 +32,39 @@ const (
 )
 
 // Create makes the database at path, which must not exist, from a copy. That takes effect at once and durably, or not at all.
-func Create(path string, genesis *core.Genesis, from io.Reader) (*types.Header, error) {
+func Create(path string, genesis *Genesis, from io.Reader) error {
+	return create(path, func(db ethdb.Database) error {
+		_, err := Import(db, genesis, from)
+		return err
+	})
+}
+
+func create(path string, fill func(ethdb.Database) error) error {
 	const cacheMiB, handles = 512, 256
 	draft := path + ".draft"
 	if err := os.RemoveAll(draft); err != nil {
-		return nil, err
+		return err
 	}
 	store, err := pebble.New(draft, cacheMiB, handles, "", false)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	head, err := Import(rawdb.NewDatabase(store), genesis, from)
-	if err := cmp.Or(err, store.SyncKeyValue(), store.Close()); err != nil {
-		return nil, errors.Join(err, os.RemoveAll(draft))
+	if err := cmp.Or(fill(rawdb.NewDatabase(store)), store.SyncKeyValue(), store.Close()); err != nil {
+		return errors.Join(err, os.RemoveAll(draft))
 	}
 	if err := os.Rename(draft, path); err != nil {
-		return nil, err
+		return err
 	}
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return head, errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // Import fills an empty database from a copy, and returns its head. The caller must know that block to be one of the genesis'
 // chain. After an error the database is of no use.
-func Import(db ethdb.Database, genesis *core.Genesis, from io.Reader) (*types.Header, error) {
+func Import(db ethdb.Database, genesis *Genesis, from io.Reader) (*types.Header, error) {
 	in := bufio.NewReaderSize(from, 1<<16)
 	head, err := evm.PeekStateHead(in)
 	if err != nil {
@@ -73,10 +77,10 @@ func Import(db ethdb.Database, genesis *core.Genesis, from io.Reader) (*types.He
 	if err := b.check(head.Hash); err != nil || b.Block.NumberU64() != head.Number {
 		return nil, cmp.Or(err, errors.New("the copy's block has another number than the copy"))
 	}
-	if _, err := genesis.Commit(db, triedb.NewDatabase(db, triedb.HashDefaults), nil); err != nil {
+	if err := genesis.write(db); err != nil {
 		return nil, err
 	}
-	w := newStateWriter(db.NewBatch())
+	w := newTrieBuilder(db.NewBatch())
 	defer w.batch.Close()
 	if err := w.readAll(in); err != nil {
 		return nil, fmt.Errorf("read the copy's state: %w", err)
@@ -111,20 +115,14 @@ func (b *blocks) check(hash common.Hash) error {
 
 // write makes the block the head of a database that has its state.
 func (b *blocks) write(w ethdb.KeyValueWriter) {
-	hash, number := b.Block.Hash(), b.Block.NumberU64()
+	number := b.Block.NumberU64()
 	rawdb.WriteCanonicalHash(w, common.Hash{}, 1) // Without this key, the library takes its old blocks to be in another directory.
 	for _, h := range b.Ancestors {
 		rawdb.WriteHeader(w, h)
 		rawdb.WriteCanonicalHash(w, h.Hash(), h.Number.Uint64())
 	}
-	rawdb.WriteBlock(w, b.Block)
-	rawdb.WriteReceipts(w, hash, number, b.Receipts)
-	rawdb.WriteCanonicalHash(w, hash, number)
-	rawdb.WriteTxLookupEntriesByBlock(w, b.Block)
+	writeHead(w, b.Block, b.Receipts)
 	rawdb.WriteTxIndexTail(w, 0) // No other transaction is left to index.
-	rawdb.WriteHeadHeaderHash(w, hash)
-	rawdb.WriteHeadFastBlockHash(w, hash)
-	rawdb.WriteHeadBlockHash(w, hash)
 	pruning.WriteKept(w, engineapi.Kept{Blocks: number, States: number})
 
 	// The library's flat copy of the state is complete.
@@ -133,8 +131,19 @@ func (b *blocks) write(w ethdb.KeyValueWriter) {
 	rawdb.WriteSnapshotRoot(w, b.Block.Root())
 }
 
-// A stateWriter builds the tries of a state, and its flat copy, from the entries.
-type stateWriter struct {
+func writeHead(w ethdb.KeyValueWriter, block *types.Block, receipts types.Receipts) {
+	hash, number := block.Hash(), block.NumberU64()
+	rawdb.WriteBlock(w, block)
+	rawdb.WriteReceipts(w, hash, number, receipts)
+	rawdb.WriteCanonicalHash(w, hash, number)
+	rawdb.WriteTxLookupEntriesByBlock(w, block)
+	rawdb.WriteHeadHeaderHash(w, hash)
+	rawdb.WriteHeadFastBlockHash(w, hash)
+	rawdb.WriteHeadBlockHash(w, hash)
+}
+
+// A trieBuilder builds the tries of a state, and its flat copy, from the entries.
+type trieBuilder struct {
 	batch             ethdb.Batch
 	accounts, storage *trie.StackTrie
 	hasCode           map[common.Hash]bool
@@ -143,18 +152,18 @@ type stateWriter struct {
 	account *types.StateAccount
 }
 
-func newStateWriter(batch ethdb.Batch) *stateWriter {
-	w := &stateWriter{batch: batch, hasCode: map[common.Hash]bool{types.EmptyCodeHash: true}, account: types.NewEmptyStateAccount()}
+func newTrieBuilder(batch ethdb.Batch) *trieBuilder {
+	w := &trieBuilder{batch: batch, hasCode: map[common.Hash]bool{types.EmptyCodeHash: true}, account: types.NewEmptyStateAccount()}
 	w.accounts = trie.NewStackTrie(w.writeNode)
 	w.storage = trie.NewStackTrie(w.writeNode)
 	return w
 }
 
-func (w *stateWriter) writeNode(_ []byte, hash common.Hash, encoded []byte) {
+func (w *trieBuilder) writeNode(_ []byte, hash common.Hash, encoded []byte) {
 	rawdb.WriteLegacyTrieNode(w.batch, hash, encoded)
 }
 
-func (w *stateWriter) readAll(in *bufio.Reader) error {
+func (w *trieBuilder) readAll(in *bufio.Reader) error {
 	for {
 		kind, key, value, err := readEntry(in)
 		if errors.Is(err, io.EOF) {
@@ -170,7 +179,7 @@ func (w *stateWriter) readAll(in *bufio.Reader) error {
 		if err != nil {
 			return err
 		}
-		if kind == endEntry {
+		if kind == evm.EndEntry {
 			if _, err := in.Peek(1); !errors.Is(err, io.EOF) || key != (common.Hash{}) || len(value) > 0 {
 				return cmp.Or(err, errors.New("something follows its end"))
 			}
@@ -193,9 +202,9 @@ func readEntry(in *bufio.Reader) (kind byte, key common.Hash, value []byte, err 
 	return start[0], common.Hash(start[1:]), value, err
 }
 
-func (w *stateWriter) add(kind byte, key common.Hash, value []byte) (err error) {
+func (w *trieBuilder) add(kind byte, key common.Hash, value []byte) (err error) {
 	switch kind {
-	case accountEntry:
+	case evm.AccountEntry:
 		if err := w.endAccount(); err != nil {
 			return err
 		}
@@ -206,24 +215,24 @@ func (w *stateWriter) add(kind byte, key common.Hash, value []byte) (err error) 
 		rawdb.WriteAccountSnapshot(w.batch, key, value)
 		full, err := rlp.EncodeToBytes(w.account)
 		return cmp.Or(err, w.accounts.Update(key[:], full))
-	case codeEntry:
+	case evm.CodeEntry:
 		if crypto.Keccak256Hash(value) != key || !bytes.Equal(key[:], w.account.CodeHash) {
 			return fmt.Errorf("the account with the hash %s has other code", w.owner)
 		}
 		rawdb.WriteCode(w.batch, key, value)
 		w.hasCode[key] = true
 		return nil
-	case slotEntry:
+	case evm.SlotEntry:
 		rawdb.WriteStorageSnapshot(w.batch, w.owner, key, value)
 		return w.storage.Update(key[:], value)
-	case endEntry:
+	case evm.EndEntry:
 		return w.endAccount()
 	}
 	return fmt.Errorf("an entry has the unknown kind %d", kind)
 }
 
 // endAccount returns an error unless the last account has got its code and all its slots.
-func (w *stateWriter) endAccount() error {
+func (w *trieBuilder) endAccount() error {
 	defer w.storage.Reset()
 	if w.storage.Hash() != w.account.Root || !w.hasCode[common.BytesToHash(w.account.CodeHash)] {
 		return fmt.Errorf("the account with the hash %s has other slots, or lacks its code", w.owner)

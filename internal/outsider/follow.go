@@ -71,6 +71,9 @@ func (g *Gateway) Follow(ctx context.Context, name string, oracleURLs ...string)
 		_, err = rules.OpenChain(name)
 		return nil, err
 	}
+	if rules.Chains[f.index].HasBroughtState() { // The record has only the digest of its first accounts.
+		return f, f.fetchState(ctx)
+	}
 	f.Mirror, err = machine.NewMirror(rules, f.index, nil)
 	return f, err
 }
@@ -188,7 +191,12 @@ func (f *Follower) executeUpTo(ctx context.Context, last promise.BlockNumber) er
 	if !errors.Is(err, errGone) {
 		return err
 	}
-	return f.gateway.get(ctx, path+api.StatePath, "", func(in *bufio.Reader) error {
+	return f.fetchState(ctx)
+}
+
+// fetchState replaces the Follower's accounts with the chain's latest checkpoint.
+func (f *Follower) fetchState(ctx context.Context) error {
+	return f.gateway.get(ctx, "/chain/"+f.rules.Chains[f.index].Name+api.StatePath, "", func(in *bufio.Reader) error {
 		mirror, err := machine.NewMirror(f.rules, f.index, in)
 		if err == nil {
 			f.Mirror, f.MayHaveContracts = mirror, f.rules.Chains[f.index].IsEVM()

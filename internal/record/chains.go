@@ -20,6 +20,9 @@ type ChainTerms struct {
 	ChainID, BaseFee uint64
 	SlotMs, OffsetMs uint32
 	Engine           genesis.Engine
+	// These came with release 6.
+	FeeSharePercent            uint64      `rlp:"optional"`
+	BroughtRoot, BroughtDigest common.Hash `rlp:"optional"`
 }
 
 // Chain returns the chain that AddChain registers, without its start.
@@ -27,7 +30,9 @@ func (t *ChainTerms) Chain() genesis.Chain {
 	c := genesis.Chain{
 		Name: t.Name, ChainID: t.ChainID, GasLimit: t.GasLimit, BaseFee: t.BaseFee,
 		SlotMs: int64(t.SlotMs), OffsetMs: int64(t.OffsetMs), Engine: t.Engine,
+		FeeSharePercent: t.FeeSharePercent, BroughtRoot: t.BroughtRoot, BroughtDigest: t.BroughtDigest,
 	}
+	c.Unfunded = c.HasBroughtState()
 	if t.FeeRecipient != nil {
 		c.FeeRecipient = *t.FeeRecipient
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/fdlimit"
-	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/eth"
 	"github.com/ethereum/go-ethereum/eth/catalyst"
@@ -24,6 +23,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/engine/execution"
 	"github.com/keelhaul/keelhaul/engine/pruning"
+	"github.com/keelhaul/keelhaul/engine/statecopy"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 )
@@ -47,7 +47,7 @@ func (s stopSignal) Stop() error {
 }
 
 // openLibrary opens the database in the working directory, and locks it.
-func openLibrary(genesis *core.Genesis, listen netip.AddrPort) (*library, error) {
+func openLibrary(genesis *statecopy.Genesis, listen netip.AddrPort) (*library, error) {
 	handles, err := fdlimit.Current()
 	if err != nil {
 		return nil, err
@@ -64,7 +64,10 @@ func openLibrary(genesis *core.Genesis, listen netip.AddrPort) (*library, error)
 		return nil, errors.Join(err, stack.Close())
 	}
 	c := ethconfig.Defaults
-	c.Genesis, c.NetworkId, c.SyncMode = genesis, genesis.Config.ChainID.Uint64(), ethconfig.FullSync
+	if c.Genesis, err = genesis.Prepare(databaseDir); err != nil {
+		return nil, errors.Join(err, stack.Close())
+	}
+	c.NetworkId, c.SyncMode = genesis.Config.ChainID.Uint64(), ethconfig.FullSync
 	// In any other mode, a kill loses the states of the last 128 blocks or more, and a flush makes open readers fail.
 	// Package pruning deletes the old ones.
 	c.StateScheme, c.NoPruning, c.TransactionHistory = rawdb.HashScheme, true, 0

@@ -21,11 +21,11 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/log"
 
 	"github.com/keelhaul/keelhaul/engine/execution"
 	"github.com/keelhaul/keelhaul/engine/pruning"
+	"github.com/keelhaul/keelhaul/engine/statecopy"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/platform/heap"
 )
@@ -65,7 +65,7 @@ func run(ctx context.Context, dir string, listen netip.AddrPort) (err error) {
 	if err != nil {
 		return err
 	}
-	var genesis core.Genesis
+	var genesis statecopy.Genesis
 	if err := json.Unmarshal(text, &genesis); err != nil {
 		return fmt.Errorf("read %s: %w", engineapi.GenesisFile, err)
 	}

@@ -10,7 +10,6 @@ import (
 	"syscall"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/log"
 	"github.com/ethereum/go-ethereum/triedb"
 
@@ -28,7 +27,7 @@ const (
 // A stateServer serves engineapi.StateSocket.
 type stateServer struct {
 	*library
-	genesis   *core.Genesis
+	genesis   *statecopy.Genesis
 	tries     *triedb.Database
 	importing sync.Mutex
 	restored  chan struct{} // is closed once restoredDir is whole
@@ -63,7 +62,7 @@ func (s *stateServer) export(w http.ResponseWriter, r *http.Request) {
 
 func (s *stateServer) restore(w http.ResponseWriter, r *http.Request) {
 	s.importing.Lock() // After a success it stays held, until the process is replaced.
-	if _, err := statecopy.Create(restoredDir, s.genesis, r.Body); err != nil {
+	if err := statecopy.Create(restoredDir, s.genesis, r.Body); err != nil {
 		s.importing.Unlock()
 		http.Error(w, err.Error(), http.StatusUnprocessableEntity)
 		return

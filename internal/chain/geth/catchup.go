@@ -16,7 +16,7 @@ import (
 // catchUp gives the engine a sealed block with its state. The engine may be behind, ahead, or on a block that the chain has lost.
 func (e *Engine) catchUp(ctx context.Context, target blockstore.ID) error {
 	head, err := e.Client.BlockAt(ctx, "latest")
-	if err != nil || head.Hash == target.Hash {
+	if mayLackState := target.Number == 0 && e.genesis.Chains[e.chain].HasBroughtState(); err != nil || head.Hash == target.Hash && !mayLackState {
 		return err
 	}
 	shared, err := e.lastSharedBlock(ctx, min(promise.BlockNumber(head.Number), target.Number))

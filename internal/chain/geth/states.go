@@ -28,8 +28,10 @@ import (
 // A Disk is the part of a node's disk that serves its engine. Any goroutine may call it.
 type Disk interface {
 	State() *copies.StateFile
-	// StateWanted returns the block after which a new copy may be made, or the zero ID, and whether pruning waits for one.
-	StateWanted() (final blockstore.ID, holdsUpPruning bool)
+	// FirstState returns the copy of block 0 of a chain that has brought a state. It is not loaded.
+	FirstState() *copies.StateFile
+	// StateWanted returns the block after which a new copy may be made, or the zero ID, and whether pruning, or a keeper, waits for one.
+	StateWanted() (final blockstore.ID, isUrgent bool)
 	// FetchState takes the first wanted copy that a keeper has.
 	FetchState(ctx context.Context, isWanted func(blockstore.ID) bool) error
 	Retention() engineapi.Retention
@@ -75,9 +77,9 @@ func (e *Engine) judgeReplay(after, last promise.BlockNumber, gasPerSecond time.
 func (e *Engine) keepCopy(ctx context.Context) {
 	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, 5*pollInterval) {
 		copied := e.Disk.State().Block()
-		final, holdsUpPruning := e.Disk.StateWanted()
+		final, isUrgent := e.Disk.StateWanted()
 		isLong, _ := e.judgeReplay(copied.Number, final.Number, genesis.SlowestGasPerSecond)
-		if final.Number <= copied.Number || !(isLong || holdsUpPruning) || !e.holdsState(ctx, final) {
+		if final.Number <= copied.Number || !(isLong || isUrgent) || !e.holdsState(ctx, final) {
 			continue
 		}
 		began := time.Now()
@@ -121,12 +123,20 @@ func (e *Engine) restoreIfQuicker(ctx context.Context, shared promise.BlockNumbe
 	if !helps(file.Block()) {
 		fetchErr = e.Disk.FetchState(ctx, helps)
 	}
-	if !helps(file.Block()) {
-		if isShared {
-			return shared, nil
-		}
-		return 0, cmp.Or(fetchErr, errNoSharedState)
+	_, hasFirstBlocks := e.judgeReplay(0, target, speed)
+	switch {
+	case helps(file.Block()):
+		return e.restore(ctx, file)
+	case isShared:
+		return shared, nil
+	case hasFirstBlocks && e.genesis.Chains[e.chain].HasBroughtState():
+		return e.restore(ctx, e.Disk.FirstState())
 	}
+	return 0, cmp.Or(fetchErr, errNoSharedState)
+}
+
+// restore replaces all that the engine holds with a copy, and returns that copy's block once the engine has started on it.
+func (e *Engine) restore(ctx context.Context, file *copies.StateFile) (promise.BlockNumber, error) {
 	var restored blockstore.ID
 	began := time.Now()
 	err := file.Read(func(id blockstore.ID, in *bufio.Reader) error {
@@ -139,7 +149,9 @@ func (e *Engine) restoreIfQuicker(ctx context.Context, shared promise.BlockNumbe
 	ctx, cancel := context.WithTimeout(ctx, restartLimit)
 	defer cancel()
 	for ctx.Err() == nil {
-		if head, err := e.Client.BlockAt(ctx, "latest"); err == nil && head.Hash == restored.Hash {
+		kept, keptErr := e.Client.Kept(ctx) // An engine that lacks the state of block 0 has that head too.
+		head, err := e.Client.BlockAt(ctx, "latest")
+		if err == nil && keptErr == nil && head.Hash == restored.Hash && kept.States == uint64(restored.Number) {
 			e.logger.Info("the engine has been rebuilt from a copy of its state", "block", restored.Number, "took", time.Since(began))
 			return restored.Number, nil
 		}

@@ -115,9 +115,14 @@ func (list *transferList) add(t Transfer) *Transfer {
 	return &(*page)[len(*page)-1]
 }
 
-// NewState returns a chain's state at its genesis.
+// NewState returns a chain's state at its genesis. If the chain has brought accounts, it lacks those, and so its header's digest.
 func NewState(g *genesis.Genesis, chain int) *State {
-	return stateAt(g, chain, protocol.GenesisHeader(g, chain), accounts.New(g.FundingOf(chain)), 0)
+	return StateWith(g, chain, accounts.New(g.FundingOf(chain)))
+}
+
+// StateWith returns a chain's state at its genesis, given the accounts there.
+func StateWith(g *genesis.Genesis, chain int, table *accounts.Table) *State {
+	return stateAt(g, chain, protocol.GenesisHeader(g, chain), table, 0)
 }
 
 // stateAt returns a state whose only block is the given final block.

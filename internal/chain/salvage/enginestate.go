@@ -35,3 +35,8 @@ func (r *Remains) writeEngineState(fsys disk.FS, dir string) error {
 	written := copies.NewStateFile(fsys, dir)
 	return r.engineState.Read(func(_ blockstore.ID, in *bufio.Reader) error { return written.Save(in, written.IsOlderThan) })
 }
+
+// isBrought reports whether a block is the one with which a chain has joined. Only the configuration has its accounts.
+func (s *Salvage) isBrought(number promise.BlockNumber) bool {
+	return number == 0 && s.Genesis.Chains[s.Chain].HasBroughtState()
+}

@@ -121,6 +121,9 @@ func (s *Salvage) isCovered(h *protocol.Header) bool {
 
 // furthest returns the end of the longest run of blocks, on any of the disks, that follows a block.
 func (s *Salvage) furthest(start blockstore.ID) blockstore.ID {
+	if s.isBrought(start.Number) {
+		return start
+	}
 	for level := []blockstore.ID{start}; ; {
 		var next []blockstore.ID
 		for _, parent := range level {
@@ -387,6 +390,9 @@ func (r *Remains) Write(fsys disk.FS, dir string, retainBytes int64) error {
 	blocks := blockstore.New(r.Genesis, filepath.Join(dir, copies.BlocksDir), salvageOptions(fsys, retainBytes))
 	if err := errors.Join(r.walk(1, blocks.Add), r.writeIndex(fsys, dir, blocks), blocks.Sync(), blocks.Close(), r.writeEngineState(fsys, dir)); err != nil {
 		return err
+	}
+	if r.isBrought(r.state.LastFinal()) {
+		return nil
 	}
 	return disk.WriteFileOn(fsys, filepath.Join(dir, copies.CheckpointFile), r.state.FromHead().Checkpoint(0).Write)
 }

@@ -165,7 +165,12 @@ func (d *Store) readFinalState(ctx context.Context, owner string) (state *machin
 	if owner != d.node.Name {
 		err = d.fetch(ctx, owner, protocol.ChainCheckpoint, nil, read)
 	} else if err = disk.ReadFile(d.CheckpointPath(), read); copies.IsLost(err) {
-		return machine.NewState(d.node.Net.Current(), d.chain), nil
+		if state = machine.NewState(d.node.Net.Current(), d.chain); !state.Rules().HasBroughtState() {
+			return state, nil
+		}
+		if err = disk.ReadFile(d.broughtCheckpoint(), read); copies.IsLost(err) {
+			err = ErrNoCopy
+		}
 	}
 	return state, err
 }

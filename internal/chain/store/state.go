@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -41,8 +42,30 @@ func (d *Store) IsArchive() bool { return d.isArchive }
 // State implements geth.Disk.
 func (d *Store) State() *copies.StateFile { return d.state }
 
+// FirstState implements geth.Disk.
+func (d *Store) FirstState() *copies.StateFile { return copies.NewStateFile(disk.OS, d.importDir()) }
+
+func (d *Store) importDir() string { return d.node.Net.ImportDir(d.node.ChainName()) }
+
+func (d *Store) broughtCheckpoint() string {
+	return filepath.Join(d.importDir(), copies.CheckpointFile)
+}
+
+// readFirstCheckpoint passes read the checkpoint of block 0, which is nil unless the chain has brought one, and this host has it.
+func (d *Store) readFirstCheckpoint(read func(*bufio.Reader) error) error {
+	if d.node.Net.Current().Chains[d.chain].HasBroughtState() {
+		err := disk.ReadFile(d.broughtCheckpoint(), read)
+		if !copies.IsLost(err) {
+			return err
+		}
+		d.node.Logger.Warn("this host lacks the state that the chain has brought; unless the members have a later one, ship it with keelhaul pack",
+			"error", err)
+	}
+	return read(nil)
+}
+
 // StateWanted implements geth.Disk.
-func (d *Store) StateWanted() (final blockstore.ID, holdsUpPruning bool) {
+func (d *Store) StateWanted() (final blockstore.ID, isUrgent bool) {
 	if !d.copiesStates.Load() {
 		return final, false
 	}
@@ -51,7 +74,9 @@ func (d *Store) StateWanted() (final blockstore.ID, holdsUpPruning bool) {
 		oldest, _ := d.History.Oldest() // A failure of the disk stops the node.
 		wanted = max(wanted, oldest)
 	}
-	return *d.final.Load(), wanted > max(1, d.state.Block().Number)
+	copied := d.state.Block().Number
+	lacksBroughtState := copied == 0 && d.node.Net.Current().Chains[d.chain].HasBroughtState() // The keepers lack that too.
+	return *d.final.Load(), lacksBroughtState || wanted > max(1, copied)
 }
 
 // FetchState implements geth.Disk.

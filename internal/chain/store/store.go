@@ -193,7 +193,7 @@ func (d *Store) restore(log machine.Log) (state *machine.State, err error) {
 		bytes, err = 0, disk.ReadFile(filepath.Join(d.node.DataDir, Version1CheckpointFile), read)
 	}
 	if state == nil && copies.IsLost(err) {
-		err = read(nil)
+		err = d.readFirstCheckpoint(read)
 	}
 	switch {
 	case state == nil:

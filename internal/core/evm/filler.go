@@ -15,8 +15,20 @@ import (
 // Filler returns the transaction that takes a void position, so that the later legs keep theirs. In it, genesis.Filler
 // pays nothing to itself.
 func Filler(chainID, nonce uint64) []byte {
+	return signedByFiller(chainID, &types.LegacyTx{Nonce: nonce, Gas: params.TxGas, To: new(genesis.Filler)})
+}
+
+// LastFiller returns the transaction in which the filler burns its balance, but for the price of some unused gas.
+func LastFiller(chainID, nonce uint64, balance *big.Int) []byte {
+	const gas = 100_000
+	selfDestruct := []byte{0x30, 0xff} // ADDRESS, SELFDESTRUCT
+	value := new(big.Int).Sub(balance, big.NewInt(gas*genesis.EVMBaseFee))
+	return signedByFiller(chainID, &types.LegacyTx{Nonce: nonce, Gas: gas, Value: value, Data: selfDestruct})
+}
+
+func signedByFiller(chainID uint64, tx *types.LegacyTx) []byte {
 	key := crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("keelhaul filler")))
-	tx := &types.LegacyTx{Nonce: nonce, GasPrice: big.NewInt(genesis.EVMBaseFee), Gas: params.TxGas, To: new(genesis.Filler)}
+	tx.GasPrice = big.NewInt(genesis.EVMBaseFee)
 	return encode(types.MustSignNewTx(key, types.NewEIP155Signer(new(big.Int).SetUint64(chainID)), tx))
 }
 

@@ -6,6 +6,7 @@
 package evm
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"math/big"
@@ -57,6 +58,7 @@ func GenesisHeader(g *genesis.Genesis, chain int) *types.Header {
 	h := NewHeader()
 	h.Number, h.Time, h.Extra = new(big.Int), uint64(g.SealMs(chain, 0)/1000), g.Origin().Bytes()
 	h.Root, h.TxHash, h.ReceiptHash = trieRoot(accounts), types.EmptyTxsHash, types.EmptyReceiptsHash
+	h.Root = cmp.Or(g.Chains[chain].BroughtRoot, h.Root)
 	return h
 }
 
@@ -72,8 +74,8 @@ var vaultCode = []byte{
 // VaultGas is what vaultCode takes to accept a transfer.
 const VaultGas = 21
 
-// firstAccounts returns the state of block 0.
-func firstAccounts(g *genesis.Genesis, chain int) types.GenesisAlloc {
+// systemAccounts returns the accounts that a chain begins with, beside its users'.
+func systemAccounts(c *genesis.Chain) types.GenesisAlloc {
 	contract := func(code []byte) types.Account { return types.Account{Nonce: 1, Code: code, Balance: new(big.Int)} }
 	// Ethereum requires code for the two queues of requests to validators. There are no validators, so both stay empty.
 	stop := []byte{0}
@@ -85,12 +87,21 @@ func firstAccounts(g *genesis.Genesis, chain int) types.GenesisAlloc {
 		params.WithdrawalQueueAddress:      contract(stop),
 		params.ConsolidationQueueAddress:   contract(stop),
 	}
-	if g.Chains[chain].GuardsVault {
+	if c.GuardsVault {
 		alloc[genesis.DepositVault] = contract(vaultCode)
 	}
-	if g.Chains[chain].HasUsualContracts() {
+	if c.HasUsualContracts() {
 		maps.Copy(alloc, usualContracts())
 	}
+	return alloc
+}
+
+// firstAccounts returns the state of block 0, unless the chain has brought one.
+func firstAccounts(g *genesis.Genesis, chain int) types.GenesisAlloc {
+	if g.Chains[chain].HasBroughtState() {
+		return types.GenesisAlloc{}
+	}
+	alloc := systemAccounts(&g.Chains[chain])
 	for address, balance := range g.FundingOf(chain).Alloc {
 		account := alloc[address]
 		account.Balance = balance.ToBig()
@@ -114,11 +125,15 @@ func GenesisFile(g *genesis.Genesis, chain int) []byte {
 		config[start] = 0
 	}
 	h := GenesisHeader(g, chain)
-	file, _ := json.MarshalIndent(map[string]any{ // No value can fail to encode.
+	fields := map[string]any{
 		"config": config, "alloc": firstAccounts(g, chain), "timestamp": hexutil.Uint64(h.Time),
 		"extraData": hexutil.Bytes(h.Extra), "gasLimit": hexutil.Uint64(h.GasLimit),
 		"difficulty": (*hexutil.Big)(h.Difficulty), "baseFeePerGas": (*hexutil.Big)(h.BaseFee),
-	}, "", "  ")
+	}
+	if g.Chains[chain].HasBroughtState() {
+		fields["stateRoot"] = h.Root
+	}
+	file, _ := json.MarshalIndent(fields, "", "  ") // No value can fail to encode.
 	return append(file, '\n')
 }
 

@@ -26,9 +26,12 @@ var usualContracts = sync.OnceValue(func() (alloc types.GenesisAlloc) {
 
 // storageRoot returns the root of an account's storage, in which no value is zero.
 func storageRoot(storage map[common.Hash]common.Hash) common.Hash {
-	var slots []trieEntry
+	return trieRoot(slotEntries(storage))
+}
+
+func slotEntries(storage map[common.Hash]common.Hash) (slots []trieEntry) {
 	for key, value := range storage {
 		slots = append(slots, newTrieEntry(crypto.Keccak256(key[:]), encode(value.Big())))
 	}
-	return trieRoot(slots)
+	return slots
 }

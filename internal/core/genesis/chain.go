@@ -56,6 +56,12 @@ type Chain struct {
 	// GuardsVault says that the deposit vault has code which rejects contracts. It is set for an EVM chain that begins under
 	// release 6 or later.
 	GuardsVault bool `json:"guardsVault,omitzero" pb:"310"`
+	// BroughtRoot is the state root of block 0 of an EVM chain that has joined with a state, and BroughtDigest that of its table of
+	// accounts. Such a chain is Unfunded, since its ether is its own.
+	BroughtRoot   common.Hash `json:"broughtRoot,omitzero" pb:"652"`
+	BroughtDigest common.Hash `json:"broughtDigest,omitzero" pb:"653"`
+	// FeeSharePercent is the fee recipient's share of the fees, or 0 for half.
+	FeeSharePercent uint64 `json:"feeSharePercent,omitzero" pb:"654"`
 
 	// Earlier has the parameters that the chain had before each change, oldest first.
 	Earlier []Period `json:"earlier,omitempty" pb:"10"`
@@ -204,6 +210,10 @@ func (g *Genesis) validateChains(p *problems) {
 			p.require(follows && gap.From > 0 && gap.DelayMs < maxTimeMs, "remove %s's gaps", c.Name)
 		}
 		p.require(c.Engine == Simulated || c.Engine == EVM, "remove %s's engine, or set it to %q", c.Name, EVM)
+		p.require(!c.HasBroughtState() || c.IsEVM() && c.Unfunded, "only an unfunded EVM chain can bring a state, and %s is none", c.Name)
+		// A recipient that got most of its own fees back could bet on outages for nothing, unless its surety pays each penalty.
+		p.require(c.FeeSharePercent <= 50 || c.FeeSharePercent <= 100 && c.HasBroughtState(),
+			"give %s at most 50%% of its fees, or 100%% if it brings its own ether", c.Name)
 		if c.IsEVM() {
 			g.validateEVM(p, i)
 		}

@@ -41,6 +41,9 @@ func (c *Chain) IsEVM() bool { return c.Engine == EVM }
 // HasUsualContracts reports whether the chain begins with Multicall3 and the like. They came with the same release as the vault's code.
 func (c *Chain) HasUsualContracts() bool { return c.GuardsVault }
 
+// HasBroughtState reports whether the chain has joined with a state, and with ether that the ledger knows nothing of.
+func (c *Chain) HasBroughtState() bool { return c.BroughtRoot != common.Hash{} }
+
 // SlowestGasPerSecond is how fast the slowest contracts run; see journal/evm.md.
 const SlowestGasPerSecond = 17_000_000
 

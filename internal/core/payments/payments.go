@@ -145,10 +145,10 @@ func CheckPayout(c *genesis.Chain, p *promise.Payout) error {
 	return nil
 }
 
-// Credits returns who gets what. The fee recipient gets half of the fees, and the operator the rest, or all if the chain
-// has no recipient. Fees buy penalties, which the operator pays. So if the recipient got nearly all of its own fees back,
+// Credits returns who gets what. The fee recipient gets the chain's share of the fees, and the operator the rest, or all if the
+// chain has no recipient. Fees buy penalties, which the operator pays. So if the recipient got nearly all of its own fees back,
 // it could bet on outages for nothing; see journal/money.md.
-func (p *Payments) Credits(feeRecipient, operator common.Address) (credits evm.Credits) {
+func (p *Payments) Credits(c *genesis.Chain, feeRecipient, operator common.Address) (credits evm.Credits) {
 	add := func(to common.Address, amount *uint256.Int) {
 		if !amount.IsZero() {
 			credits = credits.Append(to, amount)
@@ -159,7 +159,10 @@ func (p *Payments) Credits(feeRecipient, operator common.Address) (credits evm.C
 	}
 	var recipientShare uint256.Int
 	if !IsReserved(feeRecipient) {
-		recipientShare.Rsh(&p.Fees, 1)
+		recipientShare.MulDivOverflow(&p.Fees, uint256.NewInt(cmp.Or(c.FeeSharePercent, 50)), uint256.NewInt(100))
+	}
+	if c.IsEVM() && c.FeeSharePercent != 0 {
+		recipientShare.Sub(&recipientShare, new(uint256.Int).Mod(&recipientShare, uint256.NewInt(params.GWei)))
 	}
 	add(feeRecipient, &recipientShare)
 	add(cmp.Or(p.Operator, operator), new(uint256.Int).Sub(&p.Fees, &recipientShare))

@@ -90,7 +90,7 @@ func TxRoot(hashes []common.Hash) (root common.Hash) {
 func GenesisHeader(g *genesis.Genesis, chain int) Header {
 	h := Header{ChainID: g.Chains[chain].ChainID, ParentHash: g.Origin(), TxRoot: TxRoot(nil)}
 	if g.Chains[chain].IsEVM() {
-		h.Executed = evm.Encode(evm.GenesisHeader(g, chain))
+		h.Executed, h.StateDigest = evm.Encode(evm.GenesisHeader(g, chain)), g.Chains[chain].BroughtDigest
 	}
 	return h
 }

@@ -35,5 +35,9 @@ type DuePayout struct {
 
 // Credits returns what the block's payments add to the chain's accounts.
 func (h *Header) Credits(g *genesis.Genesis) evm.Credits {
-	return payments.Decode(h.Payments).Credits(h.FeeRecipient, g.Operator)
+	rules := new(genesis.Chain)
+	if chain := g.ChainByID(h.ChainID); chain >= 0 {
+		rules = &g.Chains[chain]
+	}
+	return payments.Decode(h.Payments).Credits(rules, h.FeeRecipient, g.Operator)
 }

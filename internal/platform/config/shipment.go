@@ -11,6 +11,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 // shippedDir has a file for each node that has been shipped to this machine, with the host that network.toml then gave
@@ -52,6 +55,11 @@ func (n *Network) ShipmentFor(host string) (*Shipment, error) {
 		return nil, err
 	}
 	for _, node := range s.Nodes {
+		brought := filepath.Join(importsDir, genesis.ChainNameOfNode(node))
+		isWhole := func(name string) bool { return !strings.HasSuffix(name, disk.RecycledSuffix) }
+		if err := s.add(n.Dir, brought, isWhole, 0o644); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 		for _, name := range []string{authorityFile, keyFile(node, "crt"), keyFile(node, "key")} {
 			if _, found := s.Files[name]; !found {
 				return nil, fmt.Errorf("%s has no %s; use the directory that keelhaul init wrote", n.Dir, name)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -36,9 +38,11 @@ func (s *State) rulesAfter(tx *record.OperatorTx, timeMs int64) (*genesis.Genesi
 		return nil, errors.New("an operator transaction names a chain if, and only if, it adds, changes or removes one")
 	case s.Release() < genesis.Release6 && terms.GasLimit > genesis.MaxEVMGasLimitOfRelease5 && namesAnEVMChain(g, terms):
 		return nil, errors.New("until keelhaul admin finish-upgrade, an EVM chain needs a gas limit of at most 500000000")
+	case s.Release() < genesis.Release6 && (terms.FeeSharePercent != 0 || terms.BroughtRoot != common.Hash{} || terms.BroughtDigest != common.Hash{}):
+		return nil, errors.New("no chain can bring a state, or have its own share of the fees, before keelhaul admin finish-upgrade")
 	case tx.Kind == record.AddChain:
 		c := terms.Chain()
-		c.Unfunded, c.GuardsVault = s.ConservesEther(), c.IsEVM() && s.Release() >= genesis.Release6
+		c.Unfunded, c.GuardsVault = c.Unfunded || s.ConservesEther(), c.IsEVM() && s.Release() >= genesis.Release6
 		return g.AddChain(c, timeMs)
 	}
 	chain, err := g.OpenChain(terms.Name)

@@ -167,6 +167,12 @@ func (a *blockApplier) chargeSureties(p *promise.Promise, missed uint16) {
 			rest = a.Transit.Chains[chain].Cover(a.Ledger, rest)
 		}
 	}
+	// Ether that a chain has brought may have cost nothing. So its surety repays what that ether has bought, whoever is to blame.
+	for i := 0; a.Transit != nil && i < len(p.Legs); i++ {
+		if chain := a.genesis.ChainByID(p.Legs[i].ChainID); chain >= 0 && a.genesis.Chains[chain].HasBroughtState() {
+			rest = a.Transit.Chains[chain].Cover(a.Ledger, rest)
+		}
+	}
 }
 
 // applyTransit is the part of step 1 in which a final block credits payouts and completes deposits. It returns the credits
@@ -191,7 +197,7 @@ func (a *blockApplier) applyTransit(chain int, r *record.Rollup) evm.Credits {
 	if len(r.Body) > 0 && a.Release() >= genesis.Release5 {
 		a.Transit.Chains[chain].NoteStray(r.Credits(), landed)
 	}
-	return paid.Credits(r.Header.FeeRecipient, a.genesis.Operator)
+	return paid.Credits(&a.genesis.Chains[chain], r.Header.FeeRecipient, a.genesis.Operator)
 }
 
 // hasItsWithdrawals reports whether a block's Ethereum header, if it has one, commits to the block's payments.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
@@ -60,6 +62,23 @@ func TestASuretyRepaysNoLegThatWasLostWithTheSequencers(t *testing.T) {
 		g.EndBlock()
 		g.wantRepaid(t, 1+2+4, repaid)
 	}
+}
+
+// Guarantees: G52.
+func TestASuretyRepaysEveryPenaltyThatAChainsOwnEtherHasBought(t *testing.T) {
+	g := guaranteedGame{publicGame(t, func(g *genesis.Genesis) {
+		g.GraceBlocks = 10
+		c := &g.Chains[ferrow]
+		c.UseEVM()
+		c.BroughtRoot, c.Unfunded = common.Hash{1}, true
+	})}
+	transfer := g.TransferOf(rulestest.Quay, 0, 300)
+	g.EndBlock(g.DepositOf(record.DepositSurety, 300, transfer, &record.ChainTerms{Name: "ferrow"}))
+	g.SealTransfer(rulestest.Quay, transfer)
+	g.hearSequencersUntil(12)
+	g.AddStatement(g.promiseOfNext(4)) // It is lost with the sequencers, which no other chain would pay for.
+	g.EndBlocksUntil(24)
+	g.wantRepaid(t, 4, 4)
 }
 
 func TestASuretyRepaysNoLegThatTheSequencersStateAfterTheirOutage(t *testing.T) {

@@ -141,7 +141,7 @@ func (s *Succession) unpledge(chain int) {
 	if slices.ContainsFunc(s.Transit.Chains, hasPledge) {
 		return
 	}
-	if c.Surety = nil; NeedsSurety(s.Rules, rules.FeeRecipient) {
+	if c.Surety = nil; NeedsSurety(s.Rules, rules, rules.FeeRecipient) {
 		c.Surety = new(Surety)
 	}
 }

@@ -26,9 +26,9 @@ type Surety struct {
 func (s *Surety) IsPledged() bool { return s != nil && s.Guarantor != common.Address{} }
 
 // NeedsSurety reports whether a chain with that fee recipient sells no penalty until it has a surety. That holds for each
-// chain whose fees show that it is not the operator's own, unless the ether is only for testing.
-func NeedsSurety(g *genesis.Genesis, feeRecipient common.Address) bool {
-	return !g.Testing && feeRecipient != common.Address{} && !g.EverOperated(feeRecipient)
+// chain whose fees show that it is not the operator's own, or that has brought its own ether, unless the ether is only for testing.
+func NeedsSurety(g *genesis.Genesis, c *genesis.Chain, feeRecipient common.Address) bool {
+	return !g.Testing && (c.HasBroughtState() || feeRecipient != common.Address{} && !g.EverOperated(feeRecipient))
 }
 
 // Join extends t to the chains of g. Each new one that has joined the network starts with the surety that it needs.
@@ -49,7 +49,7 @@ func (t *Transit) RequireSureties(g *genesis.Genesis, first int) {
 
 // CheckRecipient returns an error if a chain with that fee recipient would sell penalties that no surety limits.
 func (t *Transit) CheckRecipient(g *genesis.Genesis, chain int, feeRecipient common.Address) error {
-	if NeedsSurety(g, feeRecipient) && t.Chains[chain].Surety == nil {
+	if NeedsSurety(g, &g.Chains[chain], feeRecipient) && t.Chains[chain].Surety == nil {
 		return fmt.Errorf("with the fee recipient %s, %s needs a surety; first run keelhaul collateral deposit ETHER "+
 			"--surety %[2]s --from CHAIN --key KEY", feeRecipient, g.Chains[chain].Name)
 	}

@@ -235,7 +235,7 @@ func (k *Keeper) canRebuild(final promise.BlockNumber) bool {
 	for u.last < final && k.store.Current(u.last+1) != nil {
 		u.last++
 	}
-	return u.last >= final
+	return u.last >= final && (checkpoint > 0 || !k.rules().HasBroughtState())
 }
 
 // unbrokenBlocks are consecutive blocks that a Store had when it had that many losses.
@@ -309,7 +309,7 @@ func (r *peerReader) Read(p []byte) (int, error) {
 func (k *Keeper) prune(context.Context) error {
 	maxBytes := k.Tuning.RetainMiB<<20 + k.slackBytes
 	err := k.indexAndPrune(min(max(k.manifest.Load().Floor, k.store.FirstWithin(maxBytes)), k.firstNeeded()))
-	if k.isEVM() {
+	if k.rules().IsEVM() {
 		maxBytes = max(maxBytes, k.Tuning.EVMHistoryMiB<<20+k.slackBytes)
 	}
 	isFull := k.store.Size() > maxBytes+k.slackBytes

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
@@ -124,16 +125,18 @@ func (f *StateFile) Fetch(ctx context.Context, fetch Fetch, from string, isWante
 	return fetch(ctx, from, protocol.EngineState, nil, func(in *bufio.Reader) error { return f.Save(in, isWanted) })
 }
 
-// isEVM reports whether the keeper's chain has an engine.
-func (k *Keeper) isEVM() bool {
-	chain := k.Genesis.ChainByName(k.Chain)
-	return chain >= 0 && k.Genesis.Chains[chain].IsEVM()
+// rules returns the keeper's chain.
+func (k *Keeper) rules() *genesis.Chain {
+	if chain := k.Genesis.ChainByName(k.Chain); chain >= 0 {
+		return &k.Genesis.Chains[chain]
+	}
+	return new(genesis.Chain)
 }
 
 // firstNeeded returns the block from which on a rebuild needs all, for the accounts and for an engine.
 func (k *Keeper) firstNeeded() promise.BlockNumber {
 	first := promise.BlockNumber(k.checkpoint.Load())
-	if k.isEVM() {
+	if k.rules().IsEVM() {
 		return min(first, k.state.Block().Number)
 	}
 	return first
@@ -149,7 +152,7 @@ func (k *Keeper) ServeState(argument []byte, w io.Writer) error {
 
 // fetchState fetches a later copy of an EVM chain's state, if a peer has one.
 func (k *Keeper) fetchState(ctx context.Context, fetch Fetch, peer string) error {
-	if !k.isEVM() {
+	if !k.rules().IsEVM() {
 		return nil
 	}
 	return k.state.Fetch(ctx, fetch, peer, k.state.IsOlderThan)

@@ -34,6 +34,9 @@ func (b *Book) adopt(g *genesis.Genesis) {
 				openSums:     newOpenSums(),
 				recipientGas: new(recipientGas),
 			})
+			if g.Chains[i].HasBroughtState() { // Only the chain's nodes have its accounts.
+				b.chains[i].importAfter(0)
+			}
 			b.indexes.add(g.Chains[i].ChainID, i)
 		}
 		b.chains[i].Chain = &g.Chains[i]

@@ -1,0 +1,125 @@
+package evm
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+	"github.com/keelhaul/keelhaul/internal/testing/gethtest"
+)
+
+// dumpOfStockGeth returns the file that stock geth prints for a chain with these accounts, and its state root.
+func dumpOfStockGeth(t *testing.T, alloc types.GenesisAlloc) (path string, root common.Hash) {
+	dir, geth := t.TempDir(), gethtest.Program(t, gethtest.Stock)
+	config := map[string]any{"chainId": 7007, "terminalTotalDifficulty": 0}
+	first, err := json.Marshal(map[string]any{"config": config, "alloc": alloc, "difficulty": "0x0", "gasLimit": "0x1c9c380"})
+	must(t, errors.Join(err, os.WriteFile(filepath.Join(dir, "genesis.json"), first, 0o600)))
+	run(t, geth, "--datadir", dir, "init", "--cache.preimages", filepath.Join(dir, "genesis.json"))
+	dump, err := exec.Command(geth, "--datadir", dir, "dump").Output()
+	var start struct{ Root common.Hash }
+	path = filepath.Join(dir, "dump.jsonl")
+	must(t, errors.Join(err, json.NewDecoder(strings.NewReader(string(dump))).Decode(&start), os.WriteFile(path, dump, 0o600)))
+	return path, start.Root
+}
+
+// TestAChainJoinsAndLeavesWithItsState has a chain of stock geth join a network that makes no ether, with a million ether of its own.
+// Guarantees: G46, G51.
+func TestAChainJoinsAndLeavesWithItsState(t *testing.T) {
+	t.Parallel()
+	harness.LinkGeth(t, harness.Binary)
+	banker, team := newPerson("banker"), newPerson("team")
+	n := &tally{t: t, chain: "skerry", user: newPerson("user"), contract: common.Address{0xc0}, calls: 41}
+	dump, root := dumpOfStockGeth(t, types.GenesisAlloc{
+		n.user.address: {Nonce: 7, Balance: genesis.Ether(1e6).ToBig()},
+		n.contract:     {Nonce: 1, Balance: common.Big1, Code: common.FromHex("5f546001015f55"), Storage: map[common.Hash]common.Hash{{}: {31: 41}}},
+	})
+	n.Network = harness.Start(t, devnet.Options{Gateways: 1, Genesis: func(g *genesis.Genesis) {
+		g.Chains = g.Chains[g.ChainByName("tallis"):][:1]
+		g.SlotMs, g.SettlementBlockMs, g.GraceBlocks = 1000, 250, 120
+		g.InitialBalance, g.Alloc = new(uint256.Int), map[common.Address]*uint256.Int{banker.address: genesis.Ether(10)}
+	}})
+	add := []string{"admin", "add-chain", "skerry", "--chain-id", "7007", "--evm", "--fee-recipient", team.address.Hex(), "--fee-share", "100"}
+	n.keelhaul("at most 50%", add...)
+	n.keelhaul("nothing was changed", append(add, "--import", dump, "--state-root", common.Hash{1}.Hex())...)
+	n.keelhaul("", append(add, "--import", dump, "--state-root", root.Hex())...)
+	n.keelhaul("", "collateral", "deposit", "3", "--key", banker.hex, "--from", "tallis", "--surety", "skerry")
+	n.count(func() {})
+	n.count(func() { n.wipe("skerry", devnet.EngineName("skerry")) })
+
+	url := n.Gateway(0) + "/chain/skerry"
+	var nonce, teams, operators hexutil.Uint64
+	harness.Eventually(t, "the team gets fees", func() error {
+		err := errors.Join(jsonrpc.Call(t.Context(), url, &teams, "eth_getBalance", team.address, "latest"),
+			jsonrpc.Call(t.Context(), url, &operators, "eth_getBalance", n.Config.Genesis.Operator, "latest"),
+			jsonrpc.Call(t.Context(), url, &nonce, "eth_getTransactionCount", n.user.address, "latest"))
+		if err == nil && (teams == 0 || operators > 0 || nonce != 9) {
+			err = fmt.Errorf("the team has %d wei, the operator %d, and the user the nonce %d", teams, operators, nonce)
+		}
+		return err
+	})
+	n.keelhaul("can withdraw only 0 wei", "withdraw", "1", "--chain", "skerry", "--key", n.user.hex)
+	n.keelhaul("stop its node first", "leave", "skerry", "--data", devnet.DataDir(n.Dir, "skerry"), "--out", filepath.Join(t.TempDir(), "geth"))
+	n.leave(devnet.DataDir(n.Dir, "skerry"))
+}
+
+// keelhaul runs a command on the network. It must fail with some words, or succeed if there are none.
+func (n *tally) keelhaul(wantFailure string, args ...string) {
+	n.t.Helper()
+	output, err := exec.CommandContext(n.t.Context(), harness.Binary, append(args, "--dir", n.Dir)...).CombinedOutput()
+	if (err != nil) != (wantFailure != "") || !strings.Contains(string(output), wantFailure) {
+		n.t.Fatalf("keelhaul %v: %v\n%s", args, err, output)
+	}
+}
+
+// leave stops the whole network, and has stock geth go on with the chain from one disk.
+func (n *tally) leave(disk string) {
+	t, out := n.t, filepath.Join(n.t.TempDir(), "geth")
+	must(t, n.Stop())
+	n.keelhaul("", "leave", n.chain, "--data", disk, "--out", out)
+	n.keelhaul("exists", "leave", n.chain, "--data", disk, "--out", out)
+
+	address := harness.FreeAddress(t)
+	host, port, _ := net.SplitHostPort(address)
+	geth := harness.Command(t, gethtest.Program(t, gethtest.Stock), "--dev", "--dev.period", "1", "--state.scheme", "hash", "--datadir", out,
+		"--history.logs.disable", "--http", "--http.addr", host, "--http.port", port, "--ipcdisable", "--pcscdpath", "", "--verbosity", "1")
+	geth.Stderr = t.Output()
+	must(t, geth.Start())
+	t.Cleanup(func() { _ = geth.Wait() }) // The test's end interrupts it.
+	call := func(result any, method string, params ...any) error {
+		return jsonrpc.Call(t.Context(), "http://"+address, result, method, params...)
+	}
+	var nonce, chainID, fillers hexutil.Uint64
+	harness.Eventually(t, "stock geth answers", func() error {
+		return errors.Join(call(&nonce, "eth_getTransactionCount", n.user.address, "latest"), call(&chainID, "eth_chainId"),
+			call(&fillers, "eth_getBalance", genesis.Filler, "latest"))
+	})
+	if fillers > 1e6 {
+		t.Errorf("anybody can spend the filler's %d wei", fillers)
+	}
+	tx := &types.LegacyTx{Nonce: uint64(nonce), To: &n.contract, Gas: 90_000, GasPrice: big.NewInt(1e9)}
+	raw, err := types.MustSignNewTx(n.user.key, types.NewEIP155Signer(big.NewInt(int64(chainID))), tx).MarshalBinary()
+	must(t, errors.Join(err, call(nil, "eth_sendRawTransaction", hexutil.Bytes(raw))))
+	harness.Eventually(t, "stock geth counts on", func() error {
+		var count common.Hash
+		if err := call(&count, "eth_getStorageAt", n.contract, "0x0", "latest"); err != nil || count == common.BigToHash(big.NewInt(n.calls+1)) {
+			return err
+		}
+		return fmt.Errorf("the count is %s after %d calls", count, n.calls+1)
+	})
+}

@@ -1,0 +1,54 @@
+// Package moving brings a running EVM chain into a network with its state, and takes one out. Only commands use it.
+package moving
+
+import (
+	"errors"
+	"io"
+	"path/filepath"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/chain/machine"
+	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/rollup/copies"
+)
+
+// An Import is the state of block 0 of a chain that joins.
+type Import struct {
+	// Root and Digest are for genesis.Chain.
+	Root, Digest common.Hash
+	// Senders counts the accounts without code, and Ether sums their balances.
+	Senders int
+	Ether   uint256.Int
+
+	dump  *evm.Dump
+	table *accounts.Table
+}
+
+// NewImport takes a dump that has been adapted.
+func NewImport(dump *evm.Dump) *Import {
+	i := &Import{Root: dump.Root(), dump: dump, table: accounts.New(genesis.Funding{})}
+	dump.Senders(func(address common.Address, nonce uint64, balance *uint256.Int) {
+		i.table.Bring(address, accounts.Account{Nonce: nonce, Balance: *balance})
+		i.Senders++
+		i.Ether.Add(&i.Ether, balance)
+	})
+	i.Digest = i.table.Digest()
+	return i
+}
+
+// Write durably writes a checkpoint and a copy of the state, as of block 0, once the chain is in the record.
+func (i *Import) Write(dir string, g *genesis.Genesis, chain int) error {
+	if err := errors.Join(disk.MakeDir(disk.OS, filepath.Dir(dir)), disk.MakeDir(disk.OS, dir)); err != nil {
+		return err
+	}
+	writeCopy := func(w io.Writer) error { return i.dump.WriteCopy(w, evm.GenesisHeader(g, chain)) }
+	if err := disk.WriteFile(filepath.Join(dir, copies.StateFileName), writeCopy); err != nil {
+		return err
+	}
+	return disk.WriteFile(filepath.Join(dir, copies.CheckpointFile), machine.StateWith(g, chain, i.table).Checkpoint(0).Write)
+}

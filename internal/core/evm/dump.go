@@ -1,0 +1,163 @@
+package evm
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+)
+
+// A Dump is the state that a running chain brings, in memory. It becomes that of the chain's block 0.
+type Dump struct {
+	accounts map[common.Address]*dumpedAccount
+}
+
+type dumpedAccount struct {
+	types.StateAccount
+	code  []byte
+	slots []trieEntry // in order
+}
+
+// dumpLine is a line that `geth dump` prints. The first has only a root.
+type dumpLine struct {
+	Root    common.Hash
+	Address *common.Address
+	Nonce   uint64
+	Balance uint256.Int
+	Code    hexutil.Bytes
+	Storage map[common.Hash]string
+}
+
+// maxBroughtBits bounds the sum of the balances, so that none overflows in a table of accounts.
+const maxBroughtBits = 120
+
+// ReadDump reads what `geth dump` has printed, and fails unless that is the whole state with a root. It calls progress with the
+// number of accounts so far.
+func ReadDump(in io.Reader, root common.Hash, progress func(accounts int)) (*Dump, error) {
+	lines, d := json.NewDecoder(in), &Dump{map[common.Address]*dumpedAccount{}}
+	var first dumpLine
+	if err := lines.Decode(&first); err != nil || first.Root == (common.Hash{}) || first.Address != nil {
+		return nil, errors.New("it does not begin as the output of geth dump does")
+	}
+	if first.Root != root {
+		return nil, fmt.Errorf("it is of the state %s, and not of %s", first.Root, root)
+	}
+	const advice = "geth must have run with --cache.preimages since its genesis"
+	for {
+		var line dumpLine
+		if err := lines.Decode(&line); err == io.EOF {
+			break
+		} else if err != nil {
+			return nil, fmt.Errorf("it is cut off or damaged after %d accounts: %w", len(d.accounts), err)
+		}
+		if line.Address == nil {
+			return nil, errors.New("an account has no address; " + advice)
+		}
+		d.add(&line)
+		progress(len(d.accounts))
+	}
+	if found := d.Root(); found != root {
+		return nil, fmt.Errorf("its %d accounts have the root %s, so it is cut off, altered, or lacks addresses or slots; %s", len(d.accounts), found, advice)
+	}
+	return d, nil
+}
+
+func (d *Dump) add(line *dumpLine) {
+	storage := make(map[common.Hash]common.Hash, len(line.Storage))
+	for key, value := range line.Storage {
+		storage[key] = common.HexToHash(value)
+	}
+	d.accounts[*line.Address] = newDumpedAccount(line.Nonce, &line.Balance, line.Code, storage)
+}
+
+func newDumpedAccount(nonce uint64, balance *uint256.Int, code []byte, storage map[common.Hash]common.Hash) *dumpedAccount {
+	a := &dumpedAccount{code: code, slots: slotEntries(storage)}
+	a.StateAccount = types.StateAccount{Nonce: nonce, Balance: balance.Clone(), Root: trieRoot(a.slots), CodeHash: crypto.Keccak256(code)}
+	return a
+}
+
+// Root returns the root of the state.
+func (d *Dump) Root() common.Hash {
+	entries := make([]trieEntry, 0, len(d.accounts))
+	for address, a := range d.accounts {
+		entries = append(entries, newTrieEntry(crypto.Keccak256(address[:]), encode(&a.StateAccount)))
+	}
+	return trieRoot(entries)
+}
+
+// ErrDelegated is wrapped by the error for an account that has delegated its code by EIP-7702. It could never send a leg.
+var ErrDelegated = errors.New("it has delegated its code by EIP-7702, which no chain of Keelhaul supports")
+
+// Adapt adds what every EVM chain needs, and fails if the state cannot be such a chain's. The contracts that Ethereum calls in each
+// block are replaced, and keep their ether. Any other account stays as it is.
+func (d *Dump) Adapt(clearsDelegations bool) error {
+	var sum uint256.Int
+	for address, a := range d.accounts {
+		if _, overflows := sum.AddOverflow(&sum, a.Balance); overflows || sum.BitLen() > maxBroughtBits {
+			return fmt.Errorf("its balances add up to 2^%d wei or more", maxBroughtBits)
+		}
+		if slices.Contains(genesis.Reserved, address) {
+			return fmt.Errorf("it has an account at %s, which Keelhaul needs for itself", address)
+		}
+		if _, isDelegated := types.ParseDelegation(a.code); isDelegated && !clearsDelegations {
+			return fmt.Errorf("%s: %w", address, ErrDelegated)
+		} else if isDelegated {
+			a.code, a.CodeHash = nil, types.EmptyCodeHash[:]
+		}
+	}
+	calledByEthereum := []common.Address{
+		params.BeaconRootsAddress, params.HistoryStorageAddress, params.WithdrawalQueueAddress, params.ConsolidationQueueAddress,
+	}
+	for address, own := range systemAccounts(&genesis.Chain{GuardsVault: true}) {
+		balance, brought := uint256.MustFromBig(own.Balance), d.accounts[address]
+		if brought != nil && !slices.Contains(calledByEthereum, address) {
+			continue
+		} else if brought != nil {
+			balance = brought.Balance
+		}
+		d.accounts[address] = newDumpedAccount(own.Nonce, balance, own.Code, own.Storage)
+	}
+	return nil
+}
+
+// Senders calls visit for each account that may send legs.
+func (d *Dump) Senders(visit func(address common.Address, nonce uint64, balance *uint256.Int)) {
+	for _, address := range slices.SortedFunc(maps.Keys(d.accounts), common.Address.Cmp) {
+		if a := d.accounts[address]; len(a.code) == 0 && address != genesis.Filler {
+			visit(address, a.Nonce, a.Balance)
+		}
+	}
+}
+
+// WriteCopy writes the state as a copy after a block 0 with its root.
+func (d *Dump) WriteCopy(to io.Writer, first *types.Header) error {
+	byKey := make(map[common.Hash]*dumpedAccount, len(d.accounts))
+	for address, a := range d.accounts {
+		byKey[crypto.Keccak256Hash(address[:])] = a
+	}
+	w := NewStateWriter(to, &StateBlocks{Block: types.NewBlockWithHeader(first).WithBody(types.Body{Withdrawals: types.Withdrawals{}})})
+	for _, key := range slices.SortedFunc(maps.Keys(byKey), func(a, b common.Hash) int { return bytes.Compare(a[:], b[:]) }) {
+		a := byKey[key]
+		if err := w.Account(key, &a.StateAccount, func(common.Hash) []byte { return a.code }); err != nil {
+			return err
+		}
+		for _, slot := range a.slots {
+			if err := w.Slot(common.Hash(hexPrefix(slot.nibbles, 0)[1:]), slot.value); err != nil {
+				return err
+			}
+		}
+	}
+	return w.Close()
+}

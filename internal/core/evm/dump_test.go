@@ -1,0 +1,84 @@
+package evm
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+)
+
+// dumpOf returns what geth would print for some accounts, and their root.
+func dumpOf(t *testing.T, lines ...string) (string, common.Hash) {
+	d := Dump{map[common.Address]*dumpedAccount{}}
+	for _, text := range lines {
+		var line dumpLine
+		if err := json.Unmarshal([]byte(text), &line); err != nil {
+			t.Fatal(err)
+		}
+		d.add(&line)
+	}
+	return fmt.Sprintf("{\"root\":%q}\n%s\n", d.Root().Hex(), strings.Join(lines, "\n")), d.Root()
+}
+
+func account(address common.Address, fields string) string {
+	return fmt.Sprintf(`{"address":%q,%s}`, address.Hex(), fields)
+}
+
+var (
+	user     = account(common.Address{1}, `"nonce":7,"balance":"5"`)
+	contract = account(common.Address{2}, `"balance":"1","code":"0x00","storage":{"`+common.Hash{}.Hex()+`":"2a"}`)
+)
+
+func TestADumpThatIsNotWholeIsRefused(t *testing.T) {
+	whole, root := dumpOf(t, user, contract)
+	for text, wanted := range map[string]string{
+		whole:                                   "<nil>",
+		"":                                      "does not begin",
+		user:                                    "does not begin",
+		whole[:len(whole)-5]:                    "cut off or damaged after 1 accounts",
+		strings.Replace(whole, contract, "", 1): "its 1 accounts have the root",
+		strings.Replace(whole, `"2a"`, `"2b"`, 1):                           "its 2 accounts have the root",
+		strings.Replace(whole, `"5"`, `"6"`, 1):                             "its 2 accounts have the root",
+		strings.Replace(whole, `"address"`, `"a"`, 1):                       "has no address",
+		strings.Replace(whole, root.Hex()[2:], common.Hash{1}.Hex()[2:], 1): "it is of the state",
+	} {
+		if _, err := ReadDump(strings.NewReader(text), root, func(int) {}); !strings.Contains(fmt.Sprint(err), wanted) {
+			t.Errorf("%s gives %v, and not %q", text, err, wanted)
+		}
+	}
+}
+
+func TestAStateThatNoChainCanHaveIsRefused(t *testing.T) {
+	delegated := account(common.Address{3}, `"nonce":1,"code":"0xef0100`+common.Address{2}.Hex()[2:]+`"`)
+	read := func(line string) *Dump {
+		text, root := dumpOf(t, user, contract, line)
+		d, err := ReadDump(strings.NewReader(text), root, func(int) {})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return d
+	}
+	for line, wanted := range map[string]string{
+		account(genesis.DepositVault, `"balance":"1"`):                                   "needs for itself",
+		account(genesis.Filler, `"nonce":1`):                                             "needs for itself",
+		account(common.Address{3}, `"balance":"`+new(uint256.Int).SetAllOne().Dec()+`"`): "2^120 wei",
+		delegated: "EIP-7702",
+		account(params.WithdrawalQueueAddress, `"code":"0xfe"`): "<nil>",
+	} {
+		if err := read(line).Adapt(false); !strings.Contains(fmt.Sprint(err), wanted) {
+			t.Errorf("%s gives %v, and not %q", line, err, wanted)
+		}
+	}
+	d, nonces := read(delegated), ""
+	err := d.Adapt(true)
+	d.Senders(func(_ common.Address, nonce uint64, _ *uint256.Int) { nonces += fmt.Sprint(nonce) })
+	if err != nil || nonces != "71" {
+		t.Errorf("without the delegation, the senders have the nonces %s, and the error is %v", nonces, err)
+	}
+}
