@@ -132,6 +132,8 @@ A few terms recur:
 
 - [evm-engine.md](evm-engine.md): An engine of our own executes each leg as it arrives, which gives `pending` and early results.
 - [evm-for-ever.md](evm-for-ever.md): An EVM chain prunes its states and blocks, and a lost engine is rebuilt from a copy.
+- [evm-moving.md](evm-moving.md): A running EVM chain joins with its state, and can leave with it.
+- [evm-5000.md](evm-5000.md): Executed gas is sold again, and a seal writes its own state, for 5,000 token transfers a second.
 - [evm.md](evm.md): An unmodified geth executes an EVM chain's blocks, and the book learns only their credits.
 - [filters-as-values.md](filters-as-values.md): Any node reads a filter, and only the one that answers the client moves it on.
 - [chain-parts.md](chain-parts.md): A chain is a state machine, a store, an RPC and a salvage, each a package.

@@ -2,6 +2,8 @@ package geth_test
 
 import (
 	"crypto/ecdsa"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"math/big"
 	"math/rand/v2"
@@ -40,11 +42,59 @@ const (
 // engine falls behind, and so shows the most that it can do.
 func BenchmarkTokenTransfers(b *testing.B) {
 	n := newTokenNode(b)
-	for _, rate := range []int{1000, 5000, 11000} {
+	n.measure(b, n.transfers, 1000, 5000, 11000)
+}
+
+// BenchmarkSwaps is BenchmarkTokenTransfers for swaps in one pool of Uniswap v2, through its router. It needs `npm ci`.
+func BenchmarkSwaps(b *testing.B) {
+	const traders = 10_000
+	n := newTokenNode(b)
+	var setup []blockstore.Leg
+	deploy := func(artifact string, args ...common.Address) common.Address {
+		var built struct{ Bytecode string }
+		text, err := os.ReadFile("../../../node_modules/@uniswap/" + artifact + ".json")
+		Want(b, "error", errors.Join(err, json.Unmarshal(text, &built)), nil)
+		setup = append(setup, n.leg(0, &types.LegacyTx{Gas: 7e6, Data: append(common.FromHex(built.Bytecode), words(args...)...)}))
+		return crypto.CreateAddress(n.owners[0], n.nonces[0]-1)
+	}
+	call := func(from int, to common.Address, gas uint64, function string, args ...common.Address) blockstore.Leg {
+		return n.leg(from, &types.LegacyTx{To: &to, Gas: gas, Data: append(crypto.Keccak256([]byte(function))[:4], words(args...)...)})
+	}
+	// These are numbers.
+	none, little, some, much, all := common.Address{}, common.Address{15: 1}, common.Address{12: 1}, common.Address{8: 1}, common.Address{7: 1}
+	sold, bought := deploy("v2-core/build/ERC20", all), deploy("v2-core/build/ERC20", all)
+	router := deploy("v2-periphery/build/UniswapV2Router02", deploy("v2-core/build/UniswapV2Factory", none), none)
+	setup = append(setup, call(0, bought, 1e5, "approve(address,uint256)", router, all))
+	for i, trader := range n.owners[:traders] {
+		setup = append(setup, call(0, sold, 1e5, "transfer(address,uint256)", trader, some), call(i, sold, 1e5, "approve(address,uint256)", router, all))
+	}
+	n.sealAll(b, 5000, append(setup, call(0, router, 5e6, "addLiquidity(address,address,uint256,uint256,uint256,uint256,address,uint256)",
+		sold, bought, much, much, none, none, n.owners[0], all)))
+	n.leastGas = 90_000 // A swap that fails takes less.
+	n.measure(b, func(count int) (legs []blockstore.Leg) {
+		for range count {
+			i, pathAt, pathLength := rand.IntN(traders), common.Address{19: 5 * 32}, common.Address{19: 2}
+			legs = append(legs, call(i, router, 130_000, "swapExactTokensForTokens(uint256,uint256,address[],address,uint256)",
+				little, none, pathAt, n.owners[i], all, pathLength, sold, bought))
+		}
+		return legs
+	}, 1000, 2500, 4000)
+}
+
+func words(values ...common.Address) (encoded []byte) {
+	for _, value := range values {
+		encoded = append(encoded, common.LeftPadBytes(value[:], common.HashLength)...)
+	}
+	return encoded
+}
+
+// measure plays new legs at each rate.
+func (n *tokenNode) measure(b *testing.B, newLegs func(count int) []blockstore.Leg, rates ...int) {
+	for _, rate := range rates {
 		b.Run(fmt.Sprint(rate), func(b *testing.B) {
 			var blocks [][]blockstore.Leg
 			for b.Loop() {
-				blocks = append(blocks, n.transfers(rate*int(slot/time.Second)))
+				blocks = append(blocks, newLegs(rate*int(slot/time.Second)))
 			}
 			began := time.Now()
 			results, seals := n.play(b, blocks)
@@ -62,11 +112,12 @@ func BenchmarkTokenTransfers(b *testing.B) {
 // A tokenNode stands for the node of a chain on which many accounts hold a token.
 type tokenNode struct {
 	*geth.Engine
-	signer types.Signer
-	token  common.Address
-	keys   []*ecdsa.PrivateKey
-	owners []common.Address
-	nonces []uint64
+	signer   types.Signer
+	token    common.Address
+	keys     []*ecdsa.PrivateKey
+	owners   []common.Address
+	nonces   []uint64
+	leastGas uint64 // of a leg that has worked
 
 	mu   sync.Mutex
 	head blockstore.ID
@@ -74,7 +125,7 @@ type tokenNode struct {
 }
 
 func newTokenNode(b *testing.B) *tokenNode {
-	n := &tokenNode{nonces: make([]uint64, holders)}
+	n := &tokenNode{nonces: make([]uint64, holders), leastGas: 30_000}
 	for i := range holders {
 		key := crypto.ToECDSAUnsafe(crypto.Keccak256(fmt.Append(nil, i)))
 		n.keys, n.owners = append(n.keys, key), append(n.owners, crypto.PubkeyToAddress(key.PublicKey))
@@ -99,11 +150,15 @@ func newTokenNode(b *testing.B) *tokenNode {
 		}
 		legs = append(legs, n.leg(0, &types.LegacyTx{To: &n.token, Gas: 7e6, Value: genesis.Ether(100).ToBig(), Data: data}))
 	}
-	for block := range slices.Chunk(legs, 70) {
+	n.sealAll(b, 70, legs)
+	return n
+}
+
+func (n *tokenNode) sealAll(b *testing.B, perBlock int, legs []blockstore.Leg) {
+	for block := range slices.Chunk(legs, perBlock) {
 		n.open = []engine.Order{{Header: protocol.Header{Number: n.head.Number + 1}, Legs: block}}
 		n.sealNext(b)
 	}
-	return n
 }
 
 func word(value byte) []byte { return common.Hash{31: value}.Bytes() }
@@ -141,7 +196,7 @@ func (n *tokenNode) sealNext(b *testing.B) {
 	Want(b, "error", err, nil)
 	header, err := evm.Decode(result.Header)
 	Want(b, "error", err, nil)
-	Want(b, "whether the legs have run the token", header.GasUsed > uint64(len(order.Legs))*30_000, true)
+	Want(b, "whether the legs have run the token", header.GasUsed > uint64(len(order.Legs))*n.leastGas, true)
 	n.change(func() { n.head, n.open = blockstore.ID{Number: order.Header.Number, Hash: header.Hash()}, n.open[1:] })
 }
 
