@@ -4,7 +4,7 @@
 - **Found by:** an independent tester
 - **Kind:** slow or stopped
 - **Known issue:** A failover takes up to 6.5 round trips between the sequencers, and so over 3 s if those exceed 450
-  ms. So does a sudden rise of all round trips to about 900 ms (G17).
+  ms (G17).
 - **How it showed:** One follower heard the other sequencers 450 ms late, and the leader was killed. Nobody got a
   receipt until the delay ended, 10 s later.
 - **Cause:** Both survivors campaigned again before a vote could come back. And Raft's own check of the quorum deposed a
@@ -17,4 +17,6 @@
 - **Test:** `TestAnElectionWaitsForAVoteOverASlowLink` and `TestAFailoverOverASlowLinkTakesAtMostThreeSeconds`.
   `TestAFailoverOverRoundTripsOfHalfASecondTakesAtMostThreeSeconds` is expected to fail.
 - **What remains:** A failover takes up to 6.5 round trips between the sequencers, and so over 3 s if those exceed 450
-  ms. A sudden rise to about 900 ms on all links holds requests up for over 3 s too.
+  ms. One of them could go if a new leader proposed its empty entry, and asked for permits, before Raft's own first entry is committed. That is untried.
+- **Later:** A sudden rise to 900 ms on all links now holds requests up for 2.8 s, and not 4.3; see bug 2560 and
+  `TestASuddenRiseOfAllRoundTripsTo900MsHoldsRequestsUpForAtMostThreeSeconds`.

@@ -395,6 +395,18 @@ func TestASuddenDelayHoldsRequestsUpForAtMostThreeSecondsWheneverItBegins(t *tes
 	}
 }
 
+func TestASuddenRiseOfAllRoundTripsTo900MsHoldsRequestsUpForAtMostThreeSeconds(t *testing.T) {
+	t.Parallel()
+	for later := millis(0); later < 500; later += 125 {
+		s := newStory(t)
+		s.runFor(later)
+		s.delaySequencers(450)
+		if gap := s.timeUntilPromise(s.now); gap > 3000 {
+			t.Errorf("%v into the story, it left no receipt for %v", later.duration(), gap.duration())
+		}
+	}
+}
+
 func TestSequencersStartAlthoughOneDiskIsSlow(t *testing.T) {
 	t.Parallel()
 	s := newStory(t)
