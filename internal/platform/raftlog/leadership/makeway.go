@@ -50,6 +50,7 @@ type Judge struct {
 	latestCommit time.Duration // latestCommit is what a commit would take by the latest times.
 	handicap     handicap
 	nextAttempt  time.Duration // nextAttempt is the earliest time for another Ruling.
+	wasOutbid    bool          // wasOutbid says that a peer was ahead at the last call of Rule.
 }
 
 // NewJudge returns the Judge of a replica that is fit to lead, and has a nil Reach.
@@ -72,7 +73,7 @@ type bid struct {
 }
 
 func (j *Judge) forgetBids() {
-	j.nextAttempt = 0
+	j.nextAttempt, j.wasOutbid = 0, false
 	for _, p := range j.links.all {
 		p.progress = 0
 	}
@@ -171,6 +172,9 @@ type Ruling struct {
 // time, so that the lead moves only once.
 func (j *Judge) Rule(passed time.Duration, couldSucceed func(id uint64) bool) *Ruling {
 	l := j.links
+	if j.reach.Stall > 0 && j.wasOutbid { // Its clock stands still in each stall, and its clients' does not.
+		passed = max(passed, l.lastPause)
+	}
 	var best *Link
 	var bestID uint64
 	isDue := false
@@ -187,6 +191,7 @@ func (j *Judge) Rule(passed time.Duration, couldSucceed func(id uint64) bool) *R
 			best, bestID = p, id
 		}
 	}
+	j.wasOutbid = best != nil
 	if !isDue || l.ran < j.nextAttempt {
 		return nil
 	}

@@ -50,6 +50,18 @@ func TestOneLongStallDoesNotMoveTheLead(t *testing.T) {
 	}
 }
 
+// Guarantees: G58.
+func TestALeaderThatHardlyRunsCountsItsStallsTowardItsPatience(t *testing.T) {
+	j, _ := newRace(Reach{Stall: 100 * ms})
+	for tick := 1; tick <= 4; tick++ {
+		passed := j.links.Advance(time.Time{}.Add(time.Duration(tick) * 200 * ms))
+		j.UpdateOffer(true, 0, passed)
+		if makesWay := j.Rule(passed, isPeer) != nil; makesWay != (tick == 4) {
+			t.Errorf("after %d stalls of 200 ms, it makes way: %t", tick, makesWay)
+		}
+	}
+}
+
 // Such a leader backs its gateways up at a load that any other would serve.
 //
 // Guarantees: G58.
