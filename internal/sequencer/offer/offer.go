@@ -66,7 +66,7 @@ func (o *Meter) Measure(now time.Time) *protocol.ChainStatusReport {
 	gateways := o.reach.useful()
 	leads, isOverloaded := o.replica.Leader() == o.self, o.reach.ran < o.reach.overloadedUntil
 	o.measured = &raftlog.Reach{
-		Gateways: len(gateways), IsShortOfCores: o.processors.isShort(leads), IsDamaged: disk.FoundDamage(),
+		Gateways: len(gateways), IsShortOfCores: o.processors.isShort(leads, isOverloaded), IsDamaged: disk.FoundDamage(),
 		RoundTrip: o.reach.usualRoundTrip(o.thatCount(gateways)), Stall: o.processors.stall(leads, isOverloaded),
 		IsOverloaded: isOverloaded, IsFavored: o.isFavored(o.self),
 	}

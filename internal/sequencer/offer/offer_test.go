@@ -39,6 +39,16 @@ func TestStallsCountAgainstALeaderOnlyWhileTheyGoOn(t *testing.T) {
 	}
 }
 
+func TestALeaderIsShortOfCoresSoonerIfRequestsPileUp(t *testing.T) {
+	var p processors
+	for i := 1; i <= processorReadings; i++ {
+		p.add(Reading{Use: cores.Use{Used: 1}})
+		if calm, overloaded := p.isShort(true, false), p.isShort(true, true); calm != (i == 9) || overloaded != (i >= 2) {
+			t.Errorf("after %d readings it is short: %t, and in overload: %t", i, calm, overloaded)
+		}
+	}
+}
+
 func TestTheRoundTripToTheGatewaysIsThatOfTheirRequests(t *testing.T) {
 	r, now := gatewayReach{links: map[string]*gatewayLink{}}, time.Unix(0, 0)
 	for beat := range uint64(40) {

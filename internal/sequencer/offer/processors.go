@@ -22,6 +22,8 @@ const (
 	processorReadings = 9
 	// stallReadings is how many readings must show a stall: a leader's latest, or any of a follower's.
 	stallReadings = 3
+	// overloadReadings replaces both for a leader behind which requests pile up, since its gateways would soon shed them.
+	overloadReadings = 2
 	// A process looks for stalls by sleeping for stallProbe. They count if they fill a tenth of the time.
 	stallProbe = 5 * time.Millisecond
 	// A leader is short of cores if it uses over leadersShare of those that it can have. A follower is if the leader's use
@@ -49,12 +51,18 @@ func (p *processors) add(reading Reading) {
 }
 
 // isShort returns raftlog.Reach.IsShortOfCores.
-func (p *processors) isShort(leads bool) bool {
-	if leads && len(p.readings) < processorReadings {
+func (p *processors) isShort(leads, isOverloaded bool) bool {
+	readings, needed := p.readings, processorReadings
+	if isOverloaded {
+		needed = overloadReadings
+	}
+	if leads && len(readings) < needed {
 		return false
+	} else if leads {
+		readings = readings[len(readings)-needed:]
 	}
 	least, most := 1.0, 0.0
-	for _, reading := range p.readings {
+	for _, reading := range readings {
 		available := max(reading.Used+reading.Spare, 0.001)
 		least = min(least, reading.Used/available)
 		most = max(most, max(p.leaderUses, reading.Used)/available)
@@ -66,11 +74,10 @@ func (p *processors) isShort(leads bool) bool {
 }
 
 // stall returns the usual Reading.Stall. A noisy host stalls all replicas at random, so the measure favors the leader.
-// One behind which requests pile up needs a reading fewer.
 func (p *processors) stall(leads, isOverloaded bool) time.Duration {
 	readings, needed := p.readings, stallReadings
 	if leads && isOverloaded {
-		needed--
+		needed = overloadReadings
 	}
 	if len(readings) < needed {
 		return 0
