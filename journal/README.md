@@ -134,6 +134,9 @@ A few terms recur:
 - [evm-for-ever.md](evm-for-ever.md): An EVM chain prunes its states and blocks, and a lost engine is rebuilt from a copy.
 - [evm-moving.md](evm-moving.md): A running EVM chain joins with its state, and can leave with it.
 - [evm-5000.md](evm-5000.md): Executed gas is sold again, and a seal writes its own state, for 5,000 token transfers a second.
+- [results-stream.md](results-stream.md): A stream of results, whose cursor lets any node tell its reader of a change.
+- [must-succeed.md](must-succeed.md): A gateway tries a request's legs, and the book checks that no rival has come since.
+- [usual-contracts.md](usual-contracts.md): Multicall3 and others in block 0, bounded traces and simulations, and estimates for a whole batch.
 - [evm.md](evm.md): An unmodified geth executes an EVM chain's blocks, and the book learns only their credits.
 - [filters-as-values.md](filters-as-values.md): Any node reads a filter, and only the one that answers the client moves it on.
 - [chain-parts.md](chain-parts.md): A chain is a state machine, a store, an RPC and a salvage, each a package.

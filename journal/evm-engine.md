@@ -115,8 +115,8 @@ elapsed time, nearly all in tries and the store. The index of logs takes 11% of 
 | part | plan |
 | --- | --- |
 | **5,000 a second with the default grace period** | The book is now the limit, not the engine. A block sells at most 500 million gas, and only 340 million may be not final, while 5,000 transfers need 265 million a second. Those bounds assume three executions. `BenchmarkSlowContracts` now gives 23 million gas a second at worst, on a busy machine, where geth gave 10 to 18. That is not enough. So price the few slow precompiles and opcodes in the bound, or let gas that has been executed leave it: the chain can report that in its Pong. |
-| 3. A stream of results | `keelhaul_subscribe("results")`, from a cursor, over the one call that a gateway has. The gateway compares what it has sent with each shown block, and sends `removed`. Results further than one block ahead need the engine to work out fee shares itself. The checker should play an EVM chain, as `TestEarlyResultsAreTheFinalOnes` does by hand. |
-| 4. `mustSucceed` | The gateway tries the legs at `pending`, which takes 3 ms, and adds the trial's cursors. The book refuses if a later leg went to a watched address. A view can run several legs in a row with `block.run`. "Risky leg first" works today, with results. |
-| 5. Tools | The engine registers geth's tracers already, on its socket. `eth_simulateV1` is one more name in `pendingMethods`, and tracing needs the node's limits. Add the usual contracts to the genesis of new chains. |
+| 3. A stream of results | Built: see [results-stream.md](results-stream.md). The plan was this. `keelhaul_subscribe("results")`, from a cursor, over the one call that a gateway has. The gateway compares what it has sent with each shown block, and sends `removed`. Results further than one block ahead need the engine to work out fee shares itself. The checker should play an EVM chain, as `TestEarlyResultsAreTheFinalOnes` does by hand. |
+| 4. `mustSucceed` | Built: see [must-succeed.md](must-succeed.md). The plan was this. The gateway tries the legs at `pending`, which takes 3 ms, and adds the trial's cursors. The book refuses if a later leg went to a watched address. A view can run several legs in a row with `block.run`. "Risky leg first" works today, with results. |
+| 5. Tools | Built: see [usual-contracts.md](usual-contracts.md). The plan was this. The engine registers geth's tracers already, on its socket. `eth_simulateV1` is one more name in `pendingMethods`, and tracing needs the node's limits. Add the usual contracts to the genesis of new chains. |
 | 6. Pruning | Move to the path scheme by a replay, on the standby first. Flush at each block, and make the view's reader open itself again when it is stale. `TestAFailedReadIsNeverAnEmptyAccount` and `TestAKillLeavesTheHeadItsWholeState` guard the two traps. That should also shorten the seal. Rebuild a lost engine from a checkpoint of its twin's store. |
 | 7. EIP-7702 | Mark each account that may have code, and refuse its legs. Credits must then carry a marked account's true nonce and balance, which the seal has. In a model, 0 of 18,273 promised legs were invalid with marks, and 8,654 of 36,000 without. |
