@@ -76,6 +76,9 @@ type Options struct {
 	// OnLoss is optional, for a log without KeepHoles. Open calls it before it drops records that had been synced, which
 	// no crash makes necessary.
 	OnLoss func() error
+	// IsDraft is optional. While it holds, the log is written at full speed, and Append never waits for the device. Such a log
+	// must not be opened after a crash, and must be synced before it ceases to be a draft.
+	IsDraft *atomic.Bool
 	// Spread replaces defaultSpread, and stretches a Sync to half of it. So set it only for a log that several nodes
 	// append much to at the same moment, whose writes would otherwise arrive as one burst.
 	Spread time.Duration
@@ -192,6 +195,8 @@ func (l *Log) Append(parts ...[]byte) error {
 	return nil
 }
 
+func (o *Options) isDraft() bool { return o.IsDraft != nil && o.IsDraft.Load() }
+
 // segmentWithRoom returns the last segment. If that segment is full, segmentWithRoom first adds a new one.
 func (l *Log) segmentWithRoom() (*segment, error) {
 	l.mu.RLock()
@@ -201,7 +206,7 @@ func (l *Log) segmentWithRoom() (*segment, error) {
 		return s, nil
 	}
 	// Without an index, this is how Open knows that only the last segment can have unsynced records.
-	if !l.options.isIndexed() {
+	if !l.options.isIndexed() && !l.options.isDraft() {
 		if err := l.Sync(); err != nil {
 			return nil, err
 		}

@@ -1,9 +1,6 @@
 package disk
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "time"
 
 const (
 	// pieceBytes is the size of the pieces in which background writes reach the device, and pieceInterval is the least
@@ -32,27 +29,11 @@ const (
 
 // Hurried returns a file system whose background writers do not pause between their pieces. Each still has only one piece
 // in front of an fsync. It is for a node that cannot serve until it has written.
-func Hurried(fsys FS) FS {
-	hurried, _ := HurriedUntil(fsys)
-	return hurried
-}
+func Hurried(fsys FS) FS { return hurriedFS{fsys} }
 
-// HurriedUntil is Hurried for files that stay open afterwards. Their writers pause again once calm has been called.
-func HurriedUntil(fsys FS) (_ FS, calm func()) {
-	hurried := &hurriedFS{FS: fsys}
-	return hurried, func() { hurried.isCalm.Store(true) }
-}
+type hurriedFS struct{ FS }
 
-type hurriedFS struct {
-	FS
-	isCalm atomic.Bool
-}
-
-func (h *hurriedFS) Sleep(d time.Duration) {
-	if h.isCalm.Load() {
-		h.FS.Sleep(d)
-	}
-}
+func (hurriedFS) Sleep(time.Duration) {}
 
 // A pacer sends the pieces of a background writer to the device, one at a time. A piece that takes long has waited in
 // the same queue as the fsyncs that receipts wait for. So after a slow piece the pacer backs off, and lets that queue

@@ -124,7 +124,7 @@ func (l *Log) pacedWriteBack(spread time.Duration, limit int) (waiting int) {
 			if l.hurries = l.hurries || isBacklogLarge(); l.hurries {
 				interval, maxDelay = spread/pieces, 0
 			}
-			if at := l.awaitedAt.Load(); at != nil && time.Since(*at) < l.options.MaxSyncDelay {
+			if at := l.awaitedAt.Load(); l.options.isDraft() || (at != nil && time.Since(*at) < l.options.MaxSyncDelay) {
 				interval, maxDelay = 0, 0
 			}
 			_, l.writeBackErr = l.pacer.writeBack(u.file, u.written, interval, maxDelay)

@@ -82,6 +82,8 @@ type Files struct {
 type stateDir struct {
 	number int
 	logs   []*disk.Log
+	// isDraft is set while a peer's checkpoint is being received into it.
+	isDraft atomic.Bool
 	*checkpoint.Store
 }
 
@@ -120,7 +122,7 @@ func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stor
 		return err
 	})
 	opening.Go(func() (err error) {
-		logs, err = f.openLogs(fsys, own)
+		logs, err = f.openLogs(own)
 		return err
 	})
 	if err := opening.Wait(); err != nil {
@@ -218,7 +220,7 @@ func (f *Files) keepNewestState() (newest int, err error) {
 }
 
 // openLogs opens or creates the logs of a state directory, in parallel.
-func (f *Files) openLogs(fsys disk.FS, state *stateDir) (logs checkpoint.Logs, err error) {
+func (f *Files) openLogs(state *stateDir) (logs checkpoint.Logs, err error) {
 	if err := disk.MakeDir(f.fs, f.statePath(state.number)); err != nil {
 		return logs, err
 	}
@@ -227,7 +229,7 @@ func (f *Files) openLogs(fsys disk.FS, state *stateDir) (logs checkpoint.Logs, e
 	var opening errgroup.Group
 	for i, name := range names {
 		opening.Go(func() (err error) {
-			options := disk.Options{FS: fsys, SegmentBytes: f.segmentBytes(16 << 20), KeepCached: true}
+			options := disk.Options{FS: f.fs, SegmentBytes: f.segmentBytes(16 << 20), KeepCached: true, IsDraft: &state.isDraft}
 			state.logs[i], err = disk.Open(f.statePath(state.number, name), options)
 			return err
 		})
@@ -424,9 +426,9 @@ func (f *Files) Send(w io.Writer) error {
 // must adopt the checkpoint or Discard must remove it.
 func (f *Files) Receive(in *bufio.Reader, load func(*checkpoint.Reader) error) error {
 	state := &stateDir{number: f.own.Load().number + 1}
-	hurried, calm := disk.HurriedUntil(f.fs) // If the leader is lost, nothing can be committed before this has ended.
-	defer calm()
-	logs, err := f.openLogs(hurried, state)
+	state.isDraft.Store(true) // If the leader is lost, nothing can be committed before this has ended.
+	defer state.isDraft.Store(false)
+	logs, err := f.openLogs(state)
 	if err == nil {
 		state.Store, err = checkpoint.Receive(in, logs, f.entry, load)
 	}
