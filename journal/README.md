@@ -118,6 +118,8 @@ A few terms recur:
 - [silent-witnesses.md](silent-witnesses.md): Why no election passed over a silent witness, before there were intact majorities.
 - [intact-majority.md](intact-majority.md): An anchor that is written beside the log, with the entries of each write, lets an
   intact majority restart by itself. Written after the log, it saves 82 MB/s and costs a receipt 1 ms.
+- [needed-follower.md](needed-follower.md): A follower without which nothing can be committed catches up unpaced. Three paces had
+  made it take up to 6 s.
 - [lost-anchors.md](lost-anchors.md): Sequencers that have mostly lost their anchors wait for the operator, since no other node
   knows their last receipts.
 - [witnesses.md](witnesses.md): Restarted sequencers and members hear most of their witnesses in one way, and stop if one returns
