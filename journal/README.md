@@ -161,6 +161,8 @@ A few terms recur:
 - [entry-pace.md](entry-pace.md): Entries follow the leader's disk. A sweep of ten factors finds that the disk is the path.
 - [recovery-overlaps.md](recovery-overlaps.md): The thread that has read some requests recovers their senders, while another
   goes on reading.
+- [cost-of-a-gateway.md](cost-of-a-gateway.md): The roofline of a gateway's request, cheaper digits for recovery, and why clients
+  send no hints.
 - [gateway-garbage.md](gateway-garbage.md): A gateway reuses the memory of a call, so that it seldom collects garbage.
 - [tail.md](tail.md): The slowest requests wait for fresh memory, and for threads that queue beside idle cores.
 - [load-generator.md](load-generator.md): The load is signed ahead, and its pacers stand in for each other.

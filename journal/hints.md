@@ -59,5 +59,6 @@ We counted again for release 6, in additions of four lanes. A pass of recovery i
 | Straus's method for the leader's 21 signatures of an entry, with one chain of doublings | 780 | 640 |
 | The same for 8 signatures | 400 | 370 |
 
-Each would save about 1% of the nodes' processor time, for another formula that must never be wrong, so neither was built.
+Each would save about 1% of the nodes' processor time, for another formula that must never be wrong, so neither was built then.
+The digits [now are](cost-of-a-gateway.md).
 [Filling the passes](recovery-overlaps.md) saved more.

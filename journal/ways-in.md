@@ -106,3 +106,27 @@ These are p50 and p95 of 40 calls from Node.js, in ms, in one run each on a shar
 HTTPS and the public limits added no wait that we could see. What is left of `send` is mostly the SDK's own 9.5 ms of processor
 time, of which signing takes 2.2 and checking the receipt 2.4. Under load, a transaction that no chain knows must wait until the
 gathered legs have reached the chain, and the gateway asks for that only after 20 and 60 ms. That is now the slowest way.
+
+### At full load
+
+These are p50 / p95 of 50 calls from Node.js, in ms, beside 40,000 requests a second, with all data in memory. Each column is one run on
+18 cores of a shared Xeon, which was less busy in the last. So compare each figure with the bare request of its column.
+
+| | HTTP | HTTPS, and a public network's limits for an address | HTTP, afterwards |
+| --- | --- | --- | --- |
+| a bare request | 3.8 / 11 | 5.0 / 10 | 2.4 / 4.8 |
+| a pending nonce | 4.2 / 9.1 | 5.4 / 9.8 | 2.5 / 6.3 |
+| an estimate, on a simulated chain | 4.9 / 45 | 6.8 / 66 | 2.7 / 10 |
+| the status of a new promise | 14 / 199 | 36 / 187 | 7.4 / 103 |
+| of an older one | 6.2 / 15 | 6.5 / 12 | 3.8 / 7.6 |
+| of an unknown hash | 11 / 28 | 29 / 65 | 7.1 / 13 |
+| `eth_getTransactionByHash`, unknown | 42 / 65 | 40 / 72 | 14 / 32 |
+| the SDK's `send` of two legs | 19 / 38 | 21 / 36 | 11 / 34 |
+
+Two things changed. The query that asks where a chain's legs end now also has them sent at once, and the chain is asked again after 2 ms,
+not 5. That took the unknown transaction from 11 bare requests to 6. And a look-up threw away the receipt that the leader had just found in
+its index, and had a sequencer scan all promises since the record's end. It now scans only those after that receipt. That saves the
+sequencers' time, of which look-ups have 8% of a core, but the run shows no clear gain in latency.
+
+**We had guessed wrongly** that this scan made the tail. Of 59 waits of over 12 ms inside the look-ups and estimates, 52 were an oracle's proof that it is
+current, at up to 140 ms. That proof cannot end while the oracle judges a block, which has a second's promises. It is now the worst gap.
