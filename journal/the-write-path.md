@@ -80,7 +80,8 @@ Six more runs on a machine of its own, and one at 80,000 on the busy one, showed
   `O_DIRECT` for the log gave 0.33 / 1.01, which is too little for [its costs](log-has-the-disk.md).
 
 **On a slow disk a second fsync doubles the commit**, and there the bytes matter less. So the anchor still carries if no write of the log in the last 200 ms took under
-0.7 ms. The quickest write shows the device's own time, whatever is queued. [An earlier rule](intact-majority.md#what-it-costs-a-receipt) went by consecutive writes. A
+0.7 ms, and 3 ns for each byte. The quickest write shows the device's own time, whatever is queued. Our first rule lacked the time for the bytes, so large groups
+made a busy disk look slow. [An earlier rule](intact-majority.md#what-it-costs-a-receipt) went by consecutive writes. A
 busy shared disk would trip that, and then get more bytes.
 
 With several writers, one could append behind a write that had failed, and so give an entry the wrong index. A failure now ends all writes.
@@ -90,6 +91,9 @@ With several writers, one could append behind a write that had failed, and so gi
 At 67,000 requests a second, with AVX-512, chains took 19 µs a request, members 16 and oracles 7. The profiles are flat. A chain spends 39% on its signatures and
 hashes, 12% on feeding three members, and 10% on executing. A member spends 28% on the rules and 17% on its copies. Copies of memory take 8 to 14%, at no place over 1%.
 We found no change worth a tenth.
+
+With 55% of the requests on one chain, and all seals at one instant, 18 busy cores served 92,000 of 100,000 a second. That chain took 57,000 legs a second, and the seals
+stayed 1.6 s away. Chains, members and oracles took 37 µs a request together. That is only the effect of larger batches and of AVX-512.
 
 With 64 chains, chains take 3.3 to 3.6 cores. A chain with 600 requests a second takes 4.7% of a core, and only a fifth of that is its signatures. Most is wake-ups, for 120 pings
 and 40 messages of legs a second, and for its ticks. Their logs made 630 fsyncs a second. Unawaited legs now wait for up to 250 ms in such a network, which should make that 260.

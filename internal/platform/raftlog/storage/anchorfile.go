@@ -51,7 +51,7 @@ type anchorFile struct {
 
 	// Only begin uses the fields below.
 	planned Anchor    // planned is what the anchor will be once every group that has begun is finished.
-	quickAt time.Time // quickAt is when a write of the log last took under quickWrite.
+	quickAt time.Time // quickAt is when a write of the log was last quick.
 }
 
 // openAnchor opens or creates an anchor's file, and makes what it has read durable.
@@ -148,11 +148,12 @@ func (a *anchorFile) store() error {
 }
 
 // Entries that the anchor carries are written twice, which spares them a second fsync in series. That pays only if an fsync
-// takes long by itself, and not because it queues behind other writes. So the anchor carries entries only while no write of the
-// log within quickFor has taken under quickWrite. See journal/the-write-path.md.
+// takes long by itself, and not because it queues behind other writes. So the anchor carries entries only while no write of
+// entries within quickFor has taken under quickWrite, and quickPerByte for its size. See journal/the-write-path.md.
 const (
-	quickWrite = 700 * time.Microsecond
-	quickFor   = 200 * time.Millisecond
+	quickWrite   = 700 * time.Microsecond
+	quickPerByte = 3 * time.Nanosecond
+	quickFor     = 200 * time.Millisecond
 )
 
 // begin makes a group of writes durable in the log, through writeLog. Unless it fails, finish must follow.
@@ -166,7 +167,8 @@ func (a *anchorFile) begin(writes []Write, options *Options, writeLog func() err
 	timedWrite := func() error {
 		began := time.Now()
 		err := writeLog()
-		if ended := time.Now(); ended.Sub(began) < quickWrite && len(writes[0].Entries) > 0 {
+		size := time.Duration(entryBytes(writes))
+		if ended := time.Now(); size > 0 && ended.Sub(began) < quickWrite+size*quickPerByte {
 			a.quickAt = ended
 		}
 		return err
@@ -182,6 +184,15 @@ func (a *anchorFile) begin(writes []Write, options *Options, writeLog func() err
 		a.writing.Unlock()
 	}
 	return p, err
+}
+
+func entryBytes(writes []Write) (bytes int) {
+	for _, w := range writes {
+		for _, entry := range w.Entries {
+			bytes += SizeOf(entry)
+		}
+	}
+	return bytes
 }
 
 // writeBeside writes the log, and makes the writes of the anchor that go before it or beside it.

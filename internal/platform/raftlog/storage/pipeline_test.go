@@ -73,6 +73,26 @@ func TestTheAnchorCarriesEntriesOnlyWhileEveryWriteIsSlow(t *testing.T) {
 	})
 }
 
+func TestADiskIsNotSlowBecauseItsWritesAreLarge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys, options := memfs.New(), anchoredFiles
+		options.CarriesOnlyIfSlow, options.CarryBytes = true, MaxCarryBytes
+		f := openAnchored(t, fsys, options)
+		log := history{}.replace(1, 3, 1)
+		mustSucceed(t, f.Write([]Write{log[:1].writeFrom(1)}))
+		time.Sleep(quickFor)
+
+		large := log[:2].writeFrom(2)
+		large.Entries[0].Data = make([]byte, 200<<10)
+		fsys.Observe(func() { time.Sleep(quickWrite * 2 / 3) }) // The log has a write and a sync.
+		mustSucceed(t, f.Write([]Write{large}))
+		mustSucceed(t, f.Write([]Write{log.writeFrom(3)}))
+		if len(f.anchor.last.Anchor.Carried) > 0 {
+			t.Error("the anchor carries an entry")
+		}
+	})
+}
+
 // Guarantees: G5.
 func TestNoEntryTakesThePlaceOfOneWhoseWriteHasFailed(t *testing.T) {
 	fsys, options := &fullFS{memfs.New(), math.MaxInt}, anchoredFiles
