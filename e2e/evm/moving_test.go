@@ -17,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/e2e/harness"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -38,7 +39,7 @@ func dumpOfStockGeth(t *testing.T, alloc types.GenesisAlloc) (path string, root 
 	return path, start.Root
 }
 
-// TestAChainJoinsAndLeavesWithItsState has a chain of stock geth join a network that makes no ether, with a million ether of its own.
+// TestAChainJoinsAndLeavesWithItsState has a chain of stock geth join a public network, with a million ether of its own.
 // Guarantees: G46, G51.
 func TestAChainJoinsAndLeavesWithItsState(t *testing.T) {
 	t.Parallel()
@@ -52,6 +53,7 @@ func TestAChainJoinsAndLeavesWithItsState(t *testing.T) {
 	n.Network = harness.Start(t, devnet.Options{Gateways: 1, Genesis: func(g *genesis.Genesis) {
 		g.Chains = g.Chains[g.ChainByName("tallis"):][:1]
 		g.SlotMs, g.SettlementBlockMs, g.GraceBlocks = 1000, 250, 120
+		g.Testing = false
 		g.InitialBalance, g.Alloc = new(uint256.Int), map[common.Address]*uint256.Int{banker.address: genesis.Ether(10)}
 	}})
 	add := []string{"admin", "add-chain", "skerry", "--chain-id", "7007", "--evm", "--fee-recipient", team.address.Hex(), "--fee-share", "100"}
@@ -60,7 +62,10 @@ func TestAChainJoinsAndLeavesWithItsState(t *testing.T) {
 	n.keelhaul("", append(add, "--import", dump, "--state-root", root.Hex())...)
 	n.keelhaul("", "collateral", "deposit", "3", "--key", banker.hex, "--from", "tallis", "--surety", "skerry")
 	n.count(func() {})
-	n.count(func() { n.wipe("skerry", devnet.EngineName("skerry")) })
+	must(t, errors.Join(n.Stop(), os.RemoveAll(devnet.DataDir(n.Dir, "skerry")), os.RemoveAll(devnet.DataDir(n.Dir, devnet.EngineName("skerry")))))
+	must(t, os.RemoveAll(n.Config.ImportDir("skerry"))) // The members have a later state.
+	n.resume()
+	n.count(func() {})
 
 	url := n.Gateway(0) + "/chain/skerry"
 	var nonce, teams, operators hexutil.Uint64
@@ -75,6 +80,22 @@ func TestAChainJoinsAndLeavesWithItsState(t *testing.T) {
 	})
 	n.keelhaul("can withdraw only 0 wei", "withdraw", "1", "--chain", "skerry", "--key", n.user.hex)
 	n.keelhaul("stop its node first", "leave", "skerry", "--data", devnet.DataDir(n.Dir, "skerry"), "--out", filepath.Join(t.TempDir(), "geth"))
+
+	n.recoverFromBackup()
+	n.count(func() {})
+	n.keelhaul("--abandon-contracts", "admin", "remove-chain", "skerry")
+	n.keelhaul("", "admin", "remove-chain", "skerry", "--keeps-state")
+	c, err := client.Dial(t.Context(), n.Gateway(0))
+	must(t, err)
+	for address, wanted := range map[common.Address]*uint256.Int{n.user.address: {}, team.address: {}, banker.address: genesis.Ether(3)} {
+		harness.Eventually(t, "the ledger has only the surety", func() error {
+			balance, err := c.Balance(t.Context(), address)
+			if err == nil && wanted.CmpBig(balance) != 0 {
+				err = fmt.Errorf("%s has %s wei", address, balance)
+			}
+			return err
+		})
+	}
 	n.leave(devnet.DataDir(n.Dir, "skerry"))
 }
 

@@ -101,6 +101,23 @@ func (n *tally) wipe(targets ...string) {
 	}
 }
 
+// recoverFromBackup takes every disk, and starts a successor from a backup.
+func (n *tally) recoverFromBackup() {
+	t := n.t
+	backup := filepath.Join(t.TempDir(), "backup")
+	run(t, harness.Binary, "backup", "--dir", n.Dir, "--out", backup)
+	must(t, errors.Join(n.Stop(), os.RemoveAll(devnet.DataDir(n.Dir, ""))))
+	run(t, harness.Binary, "recover", "apply", "--dir", n.Dir, "--successor", "--lose-chain-blocks", backup)
+	n.resume()
+}
+
+func (n *tally) resume() {
+	resumed, err := devnet.Up(n.t.Context(), devnet.Options{Dir: n.Dir, Binary: harness.Binary})
+	must(n.t, err)
+	n.t.Cleanup(func() { _ = resumed.Stop() }) // The test may have stopped it.
+	n.Network = &harness.Network{Network: resumed, Dir: n.Dir}
+}
+
 // TestAChainThatHasPrunedKeepsItsContracts waits until no disk has the block that made a contract. Then it takes the engine's disk,
 // then the node's too, and then every disk but a backup. At last the chain leaves, from a member's copy.
 // Guarantees: G42, G56.
@@ -141,14 +158,7 @@ func TestAChainThatHasPrunedKeepsItsContracts(t *testing.T) {
 	n.count(func() { n.wipe("quay", engine) })
 	wantPruned()
 
-	backup := filepath.Join(t.TempDir(), "backup")
-	run(t, harness.Binary, "backup", "--dir", n.Dir, "--out", backup)
-	must(t, errors.Join(n.Stop(), os.RemoveAll(devnet.DataDir(n.Dir, ""))))
-	run(t, harness.Binary, "recover", "apply", "--dir", n.Dir, "--successor", "--lose-chain-blocks", backup)
-	successor, err := devnet.Up(t.Context(), devnet.Options{Dir: n.Dir, Binary: harness.Binary})
-	must(t, err)
-	defer successor.Stop()
-	n.Network = &harness.Network{Network: successor, Dir: n.Dir}
+	n.recoverFromBackup()
 	n.count(func() {})
 	n.leave(filepath.Join(devnet.DataDir(n.Dir, "settlement-1"), "copies", "quay"))
 }
