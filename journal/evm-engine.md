@@ -112,6 +112,8 @@ elapsed time, nearly all in tries and the store. The index of logs takes 11% of 
 
 ## What is left
 
+Pruning has since been built [in another way](evm-for-ever.md), and so has [the bound on gas](evm-5000.md).
+
 | part | plan |
 | --- | --- |
 | **5,000 a second with the default grace period** | The book is now the limit, not the engine. A block sells at most 500 million gas, and only 340 million may be not final, while 5,000 transfers need 265 million a second. Those bounds assume three executions. `BenchmarkSlowContracts` now gives 23 million gas a second at worst, on a busy machine, where geth gave 10 to 18. That is not enough. So price the few slow precompiles and opcodes in the bound, or let gas that has been executed leave it: the chain can report that in its Pong. |

@@ -19,6 +19,9 @@ After the first final block the node writes its own checkpoint and copy, and the
 and a chain's own ether may cost nothing. Its team could bet on outages of the sequencers, or on any other chain in a bundle, and neither is charged to a surety. So such a chain
 always needs a surety, which repays what no other has. The book sells no more penalties than it covers. For the same reason only such a chain may keep over half of its fees.
 
+**A million accounts**, and 200,000 slots, once, on a machine with a load of over 100 on 32 cores. Geth's dump had 345 MB, and the copy 55 MB. `add-chain` took 62 s and 1 GB until the chain
+gave promises. An engine on an empty disk was back after 14 s, and `leave` took 15 s.
+
 **Not guarded.** If the dump has code at an address whose key is known, and that address is later paid, the book would promise a leg that Ethereum rejects. That stops
 the chain itself, and only a genesis can make such an account.
 

@@ -19,6 +19,7 @@ import (
 	"github.com/ethereum/go-ethereum/ethdb/pebble"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/ethereum/go-ethereum/trie"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/keelhaul/keelhaul/engine/pruning"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
@@ -80,9 +81,8 @@ func Import(db ethdb.Database, genesis *Genesis, from io.Reader) (*types.Header,
 	if err := genesis.write(db); err != nil {
 		return nil, err
 	}
-	w := newTrieBuilder(db.NewBatch())
-	defer w.batch.Close()
-	if err := w.readAll(in); err != nil {
+	w := newTrieBuilder(db)
+	if err := cmp.Or(w.readAll(in), w.writers.Wait()); err != nil {
 		return nil, fmt.Errorf("read the copy's state: %w", err)
 	}
 	if root := w.accounts.Hash(); root != b.Block.Root() {
@@ -144,7 +144,9 @@ func writeHead(w ethdb.KeyValueWriter, block *types.Block, receipts types.Receip
 
 // A trieBuilder builds the tries of a state, and its flat copy, from the entries.
 type trieBuilder struct {
+	db                ethdb.Database
 	batch             ethdb.Batch
+	writers           errgroup.Group // of the earlier batches
 	accounts, storage *trie.StackTrie
 	hasCode           map[common.Hash]bool
 	// owner is the key of the last account. That must have the storage and the code of account.
@@ -152,8 +154,9 @@ type trieBuilder struct {
 	account *types.StateAccount
 }
 
-func newTrieBuilder(batch ethdb.Batch) *trieBuilder {
-	w := &trieBuilder{batch: batch, hasCode: map[common.Hash]bool{types.EmptyCodeHash: true}, account: types.NewEmptyStateAccount()}
+func newTrieBuilder(db ethdb.Database) *trieBuilder {
+	w := &trieBuilder{db: db, batch: db.NewBatch(), hasCode: map[common.Hash]bool{types.EmptyCodeHash: true}, account: types.NewEmptyStateAccount()}
+	w.writers.SetLimit(3) // Writing takes most of the time.
 	w.accounts = trie.NewStackTrie(w.writeNode)
 	w.storage = trie.NewStackTrie(w.writeNode)
 	return w
@@ -173,8 +176,8 @@ func (w *trieBuilder) readAll(in *bufio.Reader) error {
 			err = w.add(kind, key, value)
 		}
 		if err == nil && w.batch.ValueSize() >= 10*ethdb.IdealBatchSize {
-			err = w.batch.Write()
-			w.batch.Reset()
+			w.writers.Go(w.batch.Write)
+			w.batch = w.db.NewBatch()
 		}
 		if err != nil {
 			return err
