@@ -84,7 +84,7 @@ func TestADiskIsNotSlowBecauseItsWritesAreLarge(t *testing.T) {
 
 		large := log[:2].writeFrom(2)
 		large.Entries[0].Data = make([]byte, 200<<10)
-		fsys.Observe(func() { time.Sleep(quickWrite * 2 / 3) }) // The log has a write and a sync.
+		fsys.Observe(func() { time.Sleep(quickWrite / 2) }) // The log allocates, writes and syncs.
 		mustSucceed(t, f.Write([]Write{large}))
 		mustSucceed(t, f.Write([]Write{log.writeFrom(3)}))
 		if len(f.anchor.last.Anchor.Carried) > 0 {
