@@ -18,6 +18,16 @@ answered the oldest request. Until the first answer, a gateway now sends one fra
 Two options were not built. A send window that starts small would grow too slowly over distant links or slow disks. A
 shorter election timeout would cause needless elections.
 
+## At the peak
+
+A trace of each stage, at 70,000 a second on 18 busy cores, gave gaps of 60 and 59 ms after a kill, and 169 after a pause. The first was 7 ms of
+election, 23 for the new leader's first entry, 14 to check and decide the inherited ones, and 17 to the first answer. No stage waits for a timer,
+apart from the 120 ms of silence.
+
+One run at 80,000 a second on 32 cores, with 1.2 withheld, had a calm p50 of 15 ms. After the kill, that second's p99 was 61 ms, the next one's 15, and
+nothing was refused. **The pause left a gap of 310 ms, and the network then refused 5% of the run, over eight seconds.** We did not find out why. The
+rebuilding of a follower fell into that time. That of a member did not change the p99 for 6 s.
+
 ## A restart of everything
 
 Service needs, in turn: every sequencer, member and chain loaded, the members' election, an era, and the sequencers'

@@ -50,7 +50,7 @@ slowest 100,000 insertions took 102 ms, and loading all took 6.3 s. So **a resta
 | The longest wait, budgets, the grace period, retention | time | Gateways and clients have one timeout, and finality takes as long on any chain. |
 | `eth_sendRawTransactionSync` | 4 of the chain's slots, and at least 8 s | |
 
-The least cut-off is 320 ms, and grows with `Replica.FailoverTime`. It had been 320 ms once before, and that caused bug 16.
+The cut-off is 320 ms. It had been 320 ms once before, and that caused bug 16.
 It is safe now only because a chain holds back its seals while the sequencers fail over.
 `TestTheLastPromiseOnAQuickChainOutlastsAnElectionOnSlowDisks` plays that bug against a real chain. With six chains
 of 250 ms at 5,000 requests a second, the time from request to seal had a p50 of 469 ms and a p99 of 573, bundles included.
@@ -97,6 +97,21 @@ Neither remedy was adopted. Neither reaches the target, and the two better runs 
 does not show a gain. With 32 chains every stage in the leader slows alike, even the writing of answers, from 0.25 to
 2.3 ms. That suggests that its few threads queue behind the goroutines that write to the chains. More threads for the
 leader, and followers that deliver the legs, have not been tried.
+
+## Chains take turns
+
+Receipts no longer wait for chains, but each heartbeat still sent all chains their legs and pings at once. With over twelve chains they now take
+turns, in up to five ticks. One run each, at 40,000 a second on 32 cores. Only the first counts for latency, and the gain is not shown.
+
+| | p50 / p99, ms | the median second's p99 | cores withheld | cores of chains |
+| --- | --- | --- | --- | --- |
+| Six chains | 4.7 / 11.2 | 10.5 | 1.5 | 1.6 |
+| Six that seal at the same instant | 4.3 / 10.7 | 8.5 | 4.4 | 1.4 |
+| 64, all at once | 10.3 / 30.7 | 24.5 | 3.6 | 5.9 |
+| 64, in turns | 8.9 / 38.1 | 23 | 4.5 | 5.9 |
+
+So **64 chains still have over twice the p99 of six**. The sequencers use only 0.2 cores more. What grows is the chains' own processor time and
+fsyncs, on the machine and the disk that they share with the log here.
 
 ## How chains reach the record, and the list of chains the nodes
 

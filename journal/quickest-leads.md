@@ -103,6 +103,36 @@ At 2,000 requests a second, on three busy cores, once each:
 1% of loss at the leader or a gateway changed no p50, and moved nothing; with real packets, at 1,000 a second, nor did it raise the p99.
 At 40,000 a second on 18 busy cores, three regions that are 30 ms apart had a p50 of 41 to 94 ms, by 2 s, of which the commit took 32.
 
+### With the one rule
+
+`workloads/slow.json` ran twice at 40,000 a second on one 32-core machine. The host withheld up to 23 cores in the run before the change, and
+up to 13 in the one after it, so **neither counts for latency**. Before, it refused 1.04 million of 6.56 million requests, mostly while the host
+was at its worst. After, it refused none, and the lead moved four times: once for each slow leader, and not for the loss. The calm p50 and p99
+were 7.0 and 36 ms. From 3 s after each fault's start:
+
+| fault | p50 / p99, ms | | fault | p50 / p99, ms |
+| --- | --- | --- | --- | --- |
+| The leader: fsyncs of 5 ms | 5.3 / 13 | | A member: fsyncs of 200 ms | 14.5 / 39 |
+| 10 ms away | 5.5 / 13 | | An oracle is stopped 90% | 10.8 / 51 |
+| stopped 50% | **59 / 497** | | A chain is 10 ms away | 7.4 / 19 |
+| 1% of loss | 6.7 / 15 | | A standby: fsyncs of 50 ms | 4.9 / 10.5 |
+| fsyncs of 200 ms | 7.6 / 20 | | A gateway is 80 ms away | 7.0 / 16 |
+| A follower is 80 ms away | 10.8 / 26 | | | |
+
+The starved leader made way after 2 s, and the next three seconds had a p99 of 9 to 12 ms. The 497 came after those. We take it for the host, but
+kept no figure of withheld cores by second, and so did not show that.
+
+`workloads/regions.json`, with 2.0 cores withheld, refused nothing. With regions 30 ms apart its p50 was 37.8 ms, which is one round trip, and the
+p99 of most seconds 41 to 46. The loss of a follower's region changed neither.
+
+On 18 cores of a busy machine, once each:
+
+| the leader, at 40,000 a second | refused with only the new patience | with all changes |
+| --- | --- | --- |
+| 80 ms away | 23,014 | 0, at 30,000 a second |
+| 150 ms away | 9,811 | 0 with the gateway's own excuse, which lost; the last design ran only on an overloaded host, and refused 39,108 |
+| stopped 90% | 129,669, and it stayed | 12,882 at 30,000 a second, before its stalls counted toward its patience; not played since |
+
 ## Wrong guesses
 
 - A write's time was the time since the write before it had ended. A late report of that one made it look short, and the floor found
@@ -112,10 +142,13 @@ At 40,000 a second on 18 busy cores, three regions that are 30 ms apart had a p5
 - Clients that had probed in vain waited up to 16 s before they looked again. Noise was enough to get them there.
 - The long handicap followed any recovery within 1.25 s. Two faults of 2.5 s then left the third leader without a successor.
 - Between regions, the leader took the round trip for a full link, and [shared its work](sharing.md), which adds hops.
+- An overloaded leader could go by its last reading of stalls alone. On a host with a load of 170, the lead then went round in 2 s.
+- The patience could run on the replica's own clock. That stands still in a stall, so a starved leader took four times as long.
 - A gateway without a leader gave `maxBlocksAhead` no allowance, also in a hand-over.
 
 ## What is left
 
+- A request for the next block only is refused once it has waited for 1 s, as it can behind a leader that hardly runs.
 - A leader that shares one core with four busy loops made way in one trial of two. In the other, work of low priority left its followers
   no idle core either, and its p50 rose from 1.3 to 5.3 ms.
 - A gateway that is stopped for 10 ms in every 20 is at the threshold, since the leader's own jitter is 3 to 5 ms on a busy host. Its
