@@ -143,6 +143,7 @@ On 18 cores of a busy machine, once each:
 - The long handicap followed any recovery within 1.25 s. Two faults of 2.5 s then left the third leader without a successor.
 - Between regions, the leader took the round trip for a full link, and [shared its work](sharing.md), which adds hops.
 - An overloaded leader could go by its last reading of stalls alone. On a host with a load of 170, the lead then went round in 2 s.
+- Any gain that came and went could add up. A busy leader then made way for 6 ms, in two runs on a noisy host.
 - The patience could run on the replica's own clock. That stands still in a stall, so a starved leader took four times as long.
 - A gateway without a leader gave `maxBlocksAhead` no allowance, also in a hand-over.
 

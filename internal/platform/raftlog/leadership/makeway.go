@@ -22,6 +22,8 @@ const (
 	// enough, and so on, down to shortestPatience. A gateway that starts or dies makes the offers differ for less than that.
 	longestPatience, shortestPatience = 1250 * time.Millisecond, 150 * time.Millisecond
 	smallGain                         = 48 * time.Millisecond
+	// noisyGain is one that a busy leader's own load gives its followers now and then.
+	noisyGain = 4 * leastGain
 	// largestStallGain keeps the patience for stalls at half a second or more, since a noisy host has long ones too.
 	largestStallGain = 120 * time.Millisecond
 	// favorPatience is for a favored peer that is only as quick.
@@ -67,9 +69,10 @@ type bid struct {
 	isOutbidUntil time.Duration // isOutbidUntil is the time until which this replica claims to be quicker than the peer.
 	chosenAt      time.Duration // chosenAt is the time of the last attempt to make way for the peer.
 
-	progress float64       // progress is the share of this leader's patience that the peer has used up.
-	aheadAt  time.Duration // aheadAt is when the peer was last ahead.
-	patience time.Duration // patience is what it was then.
+	progress   float64       // progress is the share of this leader's patience that the peer has used up.
+	aheadAt    time.Duration // aheadAt is when the peer was last ahead.
+	patience   time.Duration // patience is what it was then.
+	mayBeNoise bool          // mayBeNoise says that it was ahead by less than noisyGain.
 }
 
 func (j *Judge) forgetBids() {
@@ -145,14 +148,19 @@ func (j *Judge) patienceWith(p *Link) time.Duration {
 	return 0
 }
 
-// advance lets time pass in which the peer is ahead with the given patience, or is not if that is 0. One quick sample holds
-// a floor down for floorMemory, so only a longer time counts against the peer, and trouble that keeps coming back adds up.
-func (b *bid) advance(now, passed, patience time.Duration) {
-	if patience > 0 {
-		b.aheadAt, b.patience = now, patience
-		b.progress = min(b.progress+float64(passed)/float64(patience), 1)
-	} else if b.progress > 0 && now-b.aheadAt > min(floorMemory, b.patience) {
-		b.progress = max(b.progress-float64(passed)/float64(b.patience), 0)
+// advance lets time pass in which a peer is ahead with the given patience, or is not if that is 0. One quick sample holds a
+// floor down for floorMemory, so only a longer time counts against the peer, and trouble that keeps coming back adds up. A
+// gain that may be noise gets no such benefit, and the time without it counts twice.
+func (j *Judge) advance(p *Link, passed, patience time.Duration) {
+	switch now := j.links.ran; {
+	case patience > 0:
+		p.aheadAt, p.patience, p.mayBeNoise = now, patience, j.gain(p.offer, j.offerBeside(p)) < noisyGain
+		p.progress = min(p.progress+float64(passed)/float64(patience), 1)
+	case p.progress == 0:
+	case p.mayBeNoise:
+		p.progress = max(p.progress-2*float64(passed)/float64(longestPatience), 0)
+	case now-p.aheadAt > min(floorMemory, p.patience):
+		p.progress = max(p.progress-float64(passed)/float64(p.patience), 0)
 	}
 }
 
@@ -183,7 +191,7 @@ func (j *Judge) Rule(passed time.Duration, couldSucceed func(id uint64) bool) *R
 		if patience > 0 && !couldSucceed(id) {
 			patience = 0
 		}
-		if p.advance(l.ran, passed, patience); patience == 0 {
+		if j.advance(p, passed, patience); patience == 0 {
 			continue
 		}
 		isDue = isDue || p.progress == 1

@@ -62,6 +62,25 @@ func TestALeaderThatHardlyRunsCountsItsStallsTowardItsPatience(t *testing.T) {
 	}
 }
 
+func TestOnlyAClearGainAddsUpIfItComesAndGoes(t *testing.T) {
+	for stall, wantsMove := range map[time.Duration]bool{4 * ms: false, 12 * ms: true} {
+		j, peer := newRace(Reach{})
+		hasMoved := false
+		for since := time.Duration(0); since < 10*time.Second && !hasMoved; since += 10 * ms {
+			if j.reach.Stall = 0; since%time.Second < 500*ms {
+				j.reach.Stall = stall
+			}
+			passed := j.links.Advance(time.Time{}.Add(since))
+			peer.Silence, peer.answered = 0, j.links.ran
+			j.UpdateOffer(true, 0, passed)
+			hasMoved = j.Rule(passed, isPeer) != nil
+		}
+		if hasMoved != wantsMove {
+			t.Errorf("with stalls of %v for half of the time, the lead has moved: %t", stall, hasMoved)
+		}
+	}
+}
+
 // Such a leader backs its gateways up at a load that any other would serve.
 //
 // Guarantees: G58.
