@@ -46,6 +46,8 @@ the start of the processes to the first receipt. No promise broke, and the audit
 In the run that missed 3 s, fsyncs stalled for up to 1.9 s. The sequencers took 1.2 to 1.8 s to load their books, and the new leader handed
 over at once. The election itself took 0.4 s. About half of each other time is the start of the processes.
 
+A later run of the same cuts, on 18 cores and a shared disk, had service back after 1.9, 1.5 and 1.9 s, with a clean audit.
+
 ## Rollbacks that the decision excludes
 
 - **The script of bug 36**: all sequencers go back with their anchors, and the one chain that knows is paused. As written, it now stops at
