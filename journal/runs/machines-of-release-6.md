@@ -35,7 +35,7 @@ the rows reached `max_accounts`, and 71% of the requests were refused from then 
 
 Until then nothing was refused, and no promise broke. The lead moved once, off a slower machine.
 
-| | after 12 minutes | after 20 | after 30 |
+| | after 12 minutes | after 18 | after 28 |
 | --- | --- | --- | --- |
 | a sequencer: memory and disk, MiB | 2,140; 1,720 | 2,780; 2,170 | 2,790; 2,080 |
 | a member | 340; 14,200 | 300; 16,000 | 340; 15,500 |
