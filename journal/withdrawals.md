@@ -58,3 +58,6 @@ The TypeScript client had its receipt after about 20 ms, and the credit after 1.
 - The simulation of whole nodes found that a quote refused withdrawals. A quote's draft has the largest value, and the rule had a lower cap.
 - Members refuse a header with withdrawals before release 6. A draft took that release from the version of their log, which a new group
   begins anew, so an upgraded network's chain then stood still. Both the simulation and the test of a network's life found that.
+- That simulation's judge at first forgot that the operator pays for an undone withdrawal which was spent, and failed seed 139. It now lets an
+  account keep up to its withdrawals from a chain that lost final blocks. The escrow must still add up to the wei, and the judge of random
+  recoveries checks the exact amount.

@@ -128,6 +128,7 @@ func (w *world) wasLateInPredecessor(p *judgedPromise, index int, final *outcome
 
 // isSumOfUnlistedPenalties reports whether an amount is, to the wei, what a predecessor would have paid for some of an
 // address's requests that got no answer. A successor inherits such payments, and its record does not list their promises.
+// The amount may be higher by as much as mayKeepOfWithdrawals.
 func (w *world) isSumOfUnlistedPenalties(amount *big.Int, address common.Address, final *outcome) bool {
 	sums := []uint64{0}
 	for _, r := range w.users.requests {
@@ -143,7 +144,8 @@ func (w *world) isSumOfUnlistedPenalties(amount *big.Int, address common.Address
 		slices.Sort(sums)
 		sums = slices.Compact(sums)
 	}
-	return amount.IsUint64() && slices.Contains(sums, amount.Uint64())
+	kept := w.mayKeepOfWithdrawals(address)
+	return amount.IsUint64() && slices.ContainsFunc(sums, func(sum uint64) bool { return amount.Uint64()-sum <= kept })
 }
 
 func (w *world) judgeLedger(final *outcome) {

@@ -84,3 +84,19 @@ func (w *world) mayLackPromise(tx *types.Transaction, r *request, final *outcome
 	isKnown := slices.ContainsFunc(final.promises, func(p *judgedPromise) bool { return slices.ContainsFunc(p.Legs, hasIt) })
 	return !isKnown && w.users.wasOverriddenSince(r.sent)
 }
+
+// mayKeepOfWithdrawals sums an address's withdrawals that a successor may have undone. If it had paid one out already, it has that
+// ether twice, and the escrow pays. Only the loss of every copy of final blocks allows that.
+func (w *world) mayKeepOfWithdrawals(address common.Address) (wei uint64) {
+	for _, r := range w.users.requests {
+		if r.sender.address != address || r.sent > w.succeededAt || !r.mayBeAdmitted() || r.mustBeRefused || !w.mostMembersHaveLostData() {
+			continue
+		}
+		for _, tx := range r.txs {
+			if id := tx.ChainId().Uint64(); isWithdrawal(tx) && (id == w.leavingID || w.nodeOfChain(id).chainHasLostData()) {
+				wei += tx.Value().Uint64()
+			}
+		}
+	}
+	return wei
+}
