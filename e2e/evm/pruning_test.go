@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -161,4 +162,42 @@ func TestAChainThatHasPrunedKeepsItsContracts(t *testing.T) {
 	n.recoverFromBackup()
 	n.count(func() {})
 	n.leave(filepath.Join(devnet.DataDir(n.Dir, "settlement-1"), "copies", "quay"))
+}
+
+// TestAnArchiveNodePrunesNothing also takes the disk of its engine, which must then execute every block again.
+func TestAnArchiveNodePrunesNothing(t *testing.T) {
+	t.Parallel()
+	n := startTally(t, func(u *config.Tuning) { u.RetainFor = 2 * time.Second })
+	nodes := n.Nodes()
+	node := nodes[slices.IndexFunc(nodes, func(m devnet.Node) bool { return m.Name == "quay" })]
+	_, restart, err := n.Inject(t.Context(), devnet.Fault{Do: "wipe", Target: "quay"})
+	must(t, err)
+	once := harness.Command(t, append(node.Argv, "--archive")...)
+	must(t, once.Start())
+	harness.Eventually(t, "the node notes that it is an archive", func() error {
+		_, err := os.Stat(filepath.Join(node.DataDir, "chain-archive"))
+		return err
+	})
+	_, _ = once.Process.Kill(), once.Wait() // It ends either way.
+	must(t, restart(t.Context()))
+
+	creation := n.send(factory, tallyFactoryInput, func() {})
+	harness.Eventually(t, "the node has a later copy of the state", func() error {
+		state := copies.NewStateFile(disk.OS, node.DataDir)
+		if err := state.Load(); err != nil || state.Block().Number > creation.BlockNumber {
+			return err
+		}
+		return errors.New("it has none")
+	})
+	n.count(func() { n.wipe(devnet.EngineName("quay")) })
+	harness.Eventually(t, "the first state and receipt can be read", func() error {
+		var count common.Hash
+		var receipt struct{ Status hexutil.Uint64 }
+		err := errors.Join(jsonrpc.Call(t.Context(), quayURL(n.Network), &receipt, "eth_getTransactionReceipt", creation.TxHash),
+			jsonrpc.Call(t.Context(), quayURL(n.Network), &count, "eth_getStorageAt", n.contract, "0x0", hexutil.Uint64(creation.BlockNumber)))
+		if errors.Is(err, refusal.Pruned) || err == nil && (receipt.Status != 1 || count != common.Hash{}) {
+			t.Fatalf("the status is %d, the count %s, and the error %v", receipt.Status, count, err)
+		}
+		return err
+	})
 }
