@@ -37,9 +37,15 @@ The engine alone, by `BenchmarkTokenTransfers/5000` on four cores. The variants 
 | 2 | That, and more garbage | 213 ms | 1,026 ms |
 | 3, on a swamped machine | As the first | 1,055 ms | 2,907 ms |
 | 3 | **Its own nodes, more garbage, and no layer** | 499 and 589 ms | 1,847 and 2,258 ms |
+| 4, on a swamped machine | As the first | 767 ms | 2,026 ms |
+| 4 | As chosen | 1,584 ms | 2,737 ms |
+| 5, on a busy machine | As the first | 204 and 107 ms | 1,889 and 1,711 ms |
+| 5 | As chosen | **44 and 62 ms** | **1,122 and 1,206 ms** |
 
 Fewer layers made the tail worse, which showed a trap. The library locks its lowest layer while it writes that to disk, and every read that gets there waits. With 128 layers that
 begins only after four minutes, which no benchmark had lasted. So the flat state now has no layers. While it is written, a reader finds it stale, and turns to the tries.
+
+**Swaps**, by `BenchmarkSwaps` beside group 4: 2,500 a second had a median of 6 ms. At 4,000 the executor fell behind, and did 3,700. Its one core is the limit there.
 
 ## On a network
 

@@ -40,6 +40,11 @@ An engine that starts from a copy lacks the earlier receipts. To make them again
 then asks the other node. For that reason an engine that still has its disk is replaced only if *usual* contracts would take half the grace period. With the slowest
 speed there too, as at first, a standby that was two full blocks behind would have dropped its history.
 
+## Under load
+
+At 1,200 transfers a second, an engine's disk was wiped after 390 s, with no standby. The engine was on its copy 2.3 s after its start, and the chain gave promises again after 5 s.
+None of 673,586 promises broke.
+
 ## Traps
 
 - The engine answers null for a transaction that it has pruned. So the node's own index must confirm each null.
