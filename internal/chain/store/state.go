@@ -69,14 +69,18 @@ func (d *Store) StateWanted() (final blockstore.ID, isUrgent bool) {
 	if !d.copiesStates.Load() {
 		return final, false
 	}
+	final = *d.final.Load()
 	wanted := promise.BlockNumber(d.wantedFloor.Load()) // The keepers prune even if an archive does not.
+	if wanted > 1 {                                     // Whoever has just fetched a copy then has half of the retention to fetch the blocks after it.
+		wanted = (wanted + final.Number) / 2
+	}
 	if d.History.IsRepaired() {
 		oldest, _ := d.History.Oldest() // A failure of the disk stops the node.
 		wanted = max(wanted, oldest)
 	}
 	copied := d.state.Block().Number
 	lacksBroughtState := copied == 0 && d.node.Net.Current().Chains[d.chain].HasBroughtState() // The keepers lack that too.
-	return *d.final.Load(), lacksBroughtState || wanted > max(1, copied)
+	return final, lacksBroughtState || wanted > max(1, copied)
 }
 
 // FetchState implements geth.Disk.
