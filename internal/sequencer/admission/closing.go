@@ -20,7 +20,7 @@ import (
 // so every decision sees the same state as if one goroutine had done it all.
 
 // leastLegsToShare is the number of new and closing legs from which an entry takes far longer than waking a thread.
-const leastLegsToShare = 192
+const leastLegsToShare = 384
 
 // IsAlwaysShared reports whether an entry's work goes to other goroutines however small it is. That holds for a few, so
 // that every test and every quiet network runs the code on which a surge depends.
