@@ -172,6 +172,7 @@ A few terms recur:
 - [hints.md](hints.md): The leader and the chains confirm the keys that a gateway has recovered, many in one sum.
 - [ways-in.md](ways-in.md): Wallets and both clients got cheaper. Eleven changes for the cost and the tail at full load
   gained nothing.
+- [leaders-cost.md](leaders-cost.md): The sequencers' cost lies in small entries. The leader gets more threads, and the book none of its own.
 - [book-stages.md](book-stages.md): Parsing, look-ups and closing run beside the book's pass, which still misses 2 µs.
 - [many-accounts.md](many-accounts.md): Thirty million accounts load in parallel, and a removed chain's are forgotten.
 - [book.md](book.md): The book uses flat hash tables and prefetches its keys.
