@@ -82,12 +82,9 @@ func TestStallsCountUnlessTheProcessIsBusyEnoughToCauseThem(t *testing.T) {
 	for use, want := range map[cores.Use]bool{
 		{Used: 1, Spare: 8}: false, {Used: 0.1, Spare: 0}: false, {Used: 1, Spare: 0}: true, {Used: 3.5, Spare: 8}: true,
 	} {
-		if got := mayHaveStalledItself(use, use.Used, 4); got != want {
+		if got := mayHaveStalledItself(use, 4); got != want {
 			t.Errorf("with %+v, it may have stalled itself: %t", use, got)
 		}
-	}
-	if mayHaveStalledItself(cores.Use{Used: 0.35}, 1.2, 4) {
-		t.Error("a process that has lost most of its time on a busy host is blamed for its stalls")
 	}
 }
 

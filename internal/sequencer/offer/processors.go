@@ -26,8 +26,6 @@ const (
 	overloadReadings = 2
 	// A process looks for stalls by sleeping for stallProbe. They count if they fill a tenth of the time.
 	stallProbe = 5 * time.Millisecond
-	// useKept is the share of a reading's use that is remembered at the next, so that half is left after 3 s.
-	useKept = 0.95
 	// A leader is short of cores if it uses over leadersShare of those that it can have. A follower is if the leader's use
 	// would be over followersShare of its own.
 	leadersShare, followersShare = 0.8, 0.6
@@ -94,15 +92,13 @@ func (p *processors) stall(leads, isOverloaded bool) time.Duration {
 func WatchProcessors(ctx context.Context, take func(Reading)) {
 	meter := cores.NewMeter()
 	meter.Read(time.Now())
-	recentUse := 0.0
 	for probe := ProcessorInterval; ctx.Err() == nil; {
 		stall := probeStalls(probe)
 		use, ok := meter.Read(time.Now())
 		if !ok {
 			continue
 		}
-		recentUse = max(use.Used, recentUse*useKept)
-		if mayHaveStalledItself(use, recentUse, runtime.GOMAXPROCS(0)) {
+		if mayHaveStalledItself(use, runtime.GOMAXPROCS(0)) {
 			stall = 0
 		}
 		take(Reading{use, stall})
@@ -111,9 +107,8 @@ func WatchProcessors(ctx context.Context, take func(Reading)) {
 }
 
 // mayHaveStalledItself reports whether the probe may have waited for the process's own work, which any leader would have.
-// A process that gets under half of the cores that it has lately used is kept from running by something else.
-func mayHaveStalledItself(use cores.Use, recentUse float64, threads int) bool {
-	isCrowded := use.Spare < 0.5 && use.Used > max(0.25, recentUse/2)
+func mayHaveStalledItself(use cores.Use, threads int) bool {
+	isCrowded := use.Spare < 0.5 && use.Used > 0.25
 	return isCrowded || use.Used > 0.6*float64(threads)
 }
 
