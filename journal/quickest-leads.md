@@ -130,8 +130,8 @@ On 18 cores of a busy machine, once each:
 | the leader, at 40,000 a second | refused with only the new patience | with all changes |
 | --- | --- | --- |
 | 80 ms away | 23,014 | 0, at 30,000 a second |
-| 150 ms away | 9,811 | 0 with the gateway's own excuse, which lost; the last design ran only on an overloaded host, and refused 39,108 |
-| stopped 90% | 129,669, and it stayed | 12,882 at 30,000 a second, before its stalls counted toward its patience; not played since |
+| 150 ms away | 9,811 | 0 at 30,000 a second; 39,108 at 40,000, on a host that could not serve that without the fault either |
+| stopped 90% | 129,669, and it stayed | 10 and 0 in two faults, at 30,000 a second; it made way after 0.7 and 0.9 s |
 
 ## Wrong guesses
 
@@ -144,12 +144,16 @@ On 18 cores of a busy machine, once each:
 - Between regions, the leader took the round trip for a full link, and [shared its work](sharing.md), which adds hops.
 - An overloaded leader could go by its last reading of stalls alone. On a host with a load of 170, the lead then went round in 2 s.
 - Any gain that came and went could add up. A busy leader then made way for 6 ms, in two runs on a noisy host.
+- On a machine with no idle core, a process that uses over a quarter of one has caused its own stalls. A leader that was stopped 90% of the
+  time used about that, and stayed in three faults of five. To compare with its recent use flickered too (committed, and reverted). Such
+  stalls now count if they fill half of the time.
 - The patience could run on the replica's own clock. That stands still in a stall, so a starved leader took four times as long.
 - A gateway without a leader gave `maxBlocksAhead` no allowance, also in a hand-over.
 
 ## What is left
 
 - A request for the next block only is refused once it has waited for 1 s, as it can behind a leader that hardly runs.
+- On a machine with no idle core, a leader that is stopped for only half of the time stays.
 - A leader that shares one core with four busy loops made way in one trial of two. In the other, work of low priority left its followers
   no idle core either, and its p50 rose from 1.3 to 5.3 ms.
 - A gateway that is stopped for 10 ms in every 20 is at the threshold, since the leader's own jitter is 3 to 5 ms on a busy host. Its

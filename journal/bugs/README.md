@@ -1066,6 +1066,7 @@ The command removes the last three from a bug that is no longer open.
 | 2824 | [A leader that is slow most of the time stays, if it has quick moments](2824-leader-that-is-slow-most-of-the-time-stays.md) | fixed |
 | 2920 | [On very slow disks, one queued commit refuses all held requests](2920-very-slow-disks-refuse-after-a-queued-commit.md) | fixed |
 | 2921 | [After a silent leader at the peak, load is refused for seconds](2921-a-silent-leader-at-the-peak.md) | open |
+| 2922 | [A leader that is starved half of the time stays, if its machine has no idle core](2922-half-starved-leader-on-a-full-host.md) | open |
 | 3000 | [On a busy EVM chain, a leg without funds holds up its sender's next requests](3000-a-leg-without-funds-holds-up-its-sender.md) | open |
 
 <!-- end of generated -->

@@ -18,7 +18,7 @@ func TestStallsCountOnlyIfTheyFillATenthOfTheTime(t *testing.T) {
 		want time.Duration
 	}{{0, 0}, {2, 0}, {3, 9 * ms}, {12, 9 * ms}} {
 		stalls := append(slices.Repeat([]time.Duration{ms / 2}, 20), slices.Repeat([]time.Duration{10 * ms}, c.long)...)
-		if got := usualStall(stalls, ProcessorInterval); got != c.want {
+		if got := usualStall(stalls, ProcessorInterval, stalledShare(cores.Use{Spare: 1}, 4)); got != c.want {
 			t.Errorf("%d stalls of 10 ms count as %v, want %v", c.long, got, c.want)
 		}
 	}
@@ -82,9 +82,13 @@ func TestStallsCountUnlessTheProcessIsBusyEnoughToCauseThem(t *testing.T) {
 	for use, want := range map[cores.Use]bool{
 		{Used: 1, Spare: 8}: false, {Used: 0.1, Spare: 0}: false, {Used: 1, Spare: 0}: true, {Used: 3.5, Spare: 8}: true,
 	} {
-		if got := mayHaveStalledItself(use, 4); got != want {
+		if got := usualStall(slices.Repeat([]time.Duration{10 * ms}, 12), ProcessorInterval, stalledShare(use, 4)) == 0; got != want {
 			t.Errorf("with %+v, it may have stalled itself: %t", use, got)
 		}
+	}
+	mostOfTheTime := slices.Repeat([]time.Duration{15 * ms}, 12)
+	if got := usualStall(mostOfTheTime, ProcessorInterval, stalledShare(cores.Use{Used: 0.4}, 4)); got != 14*ms {
+		t.Errorf("on a crowded machine, stalls of 15 ms that fill most of the time count as %v", got)
 	}
 }
 

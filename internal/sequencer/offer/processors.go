@@ -3,6 +3,7 @@ package offer
 import (
 	"cmp"
 	"context"
+	"math"
 	"runtime"
 	"slices"
 	"time"
@@ -24,7 +25,7 @@ const (
 	stallReadings = 3
 	// overloadReadings replaces both for a leader behind which requests pile up, since its gateways would soon shed them.
 	overloadReadings = 2
-	// A process looks for stalls by sleeping for stallProbe. They count if they fill a tenth of the time.
+	// A process looks for stalls by sleeping for stallProbe.
 	stallProbe = 5 * time.Millisecond
 	// A leader is short of cores if it uses over leadersShare of those that it can have. A follower is if the leader's use
 	// would be over followersShare of its own.
@@ -93,43 +94,46 @@ func WatchProcessors(ctx context.Context, take func(Reading)) {
 	meter := cores.NewMeter()
 	meter.Read(time.Now())
 	for probe := ProcessorInterval; ctx.Err() == nil; {
-		stall := probeStalls(probe)
+		overslept, took := probeStalls(probe)
 		use, ok := meter.Read(time.Now())
 		if !ok {
 			continue
 		}
-		if mayHaveStalledItself(use, runtime.GOMAXPROCS(0)) {
-			stall = 0
-		}
-		take(Reading{use, stall})
+		take(Reading{use, usualStall(overslept, took, stalledShare(use, runtime.GOMAXPROCS(0)))})
 		probe = stallProbe
 	}
 }
 
-// mayHaveStalledItself reports whether the probe may have waited for the process's own work, which any leader would have.
-func mayHaveStalledItself(use cores.Use, threads int) bool {
-	isCrowded := use.Spare < 0.5 && use.Used > 0.25
-	return isCrowded || use.Used > 0.6*float64(threads)
+// stalledShare returns how much of the time stalls must fill to count. The probe may wait for the process's own work, which
+// any leader would have. On a crowded machine that explains some stalls, and with most threads busy, all of them.
+func stalledShare(use cores.Use, threads int) float64 {
+	switch {
+	case use.Used > 0.6*float64(threads):
+		return math.Inf(1)
+	case use.Spare < 0.5 && use.Used > 0.25:
+		return 0.5
+	}
+	return 0.1
 }
 
-// probeStalls takes one ProcessorInterval, in sleeps of the given length, and returns usualStall of them.
-func probeStalls(probe time.Duration) time.Duration {
-	var overslept []time.Duration
+// probeStalls takes one ProcessorInterval, in sleeps of the given length, and returns by how much each was too long.
+func probeStalls(probe time.Duration) (overslept []time.Duration, took time.Duration) {
 	began := time.Now()
 	for time.Since(began) < ProcessorInterval {
 		slept := time.Now()
 		time.Sleep(probe)
 		overslept = append(overslept, time.Since(slept)-probe)
 	}
-	return usualStall(overslept, time.Since(began))
+	return overslept, time.Since(began)
 }
 
-// usualStall returns the greatest length such that the stalls of that length or more fill a tenth of the time. A timer may
+// usualStall returns the greatest length such that the stalls of that length or more fill a share of the time. A timer may
 // be late by a millisecond on its own.
-func usualStall(stalls []time.Duration, within time.Duration) time.Duration {
+func usualStall(stalls []time.Duration, within time.Duration, share float64) time.Duration {
 	slices.Sort(stalls)
+	var filled time.Duration
 	for _, stall := range slices.Backward(stalls) {
-		if within -= 10 * stall; within <= 0 {
+		if filled += stall; float64(filled) >= share*float64(within) {
 			return max(stall-time.Millisecond, 0)
 		}
 	}
