@@ -45,6 +45,10 @@ speed there too, as at first, a standby that was two full blocks behind would ha
 At 1,200 transfers a second, an engine's disk was wiped after 390 s, with no standby. The engine was on its copy 2.3 s after its start, and the chain gave promises again after 5 s.
 None of 673,586 promises broke.
 
+A run of 340 s had a standby, slots of 1 s and `retain_mib = 40`. The engine swept twice, and the node's directory and a member's copy stayed near 70 MB. Then one engine was killed, the other
+wiped, the leader killed and a member wiped. All 543,399 requests got receipts, none lacked its result, and none broke. That run is too short to show the engine's own disk level off: half a
+gigabyte of it is the database's log.
+
 ## Traps
 
 - The engine answers null for a transaction that it has pruned. So the node's own index must confirm each null.
