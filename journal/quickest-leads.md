@@ -145,7 +145,7 @@ On 18 cores of a busy machine, once each:
 - An overloaded leader could go by its last reading of stalls alone. On a host with a load of 170, the lead then went round in 2 s.
 - Any gain that came and went could add up. A busy leader then made way for 6 ms, in two runs on a noisy host.
 - On a machine with no idle core, a process that uses over a quarter of one has caused its own stalls. A leader that was stopped 90% of the
-  time used about that, and stayed in three faults of five. To compare with its recent use flickered too (committed, and reverted). Such
+  time used about that, and stayed in two faults of six. To compare with its recent use flickered too (committed, and reverted). Such
   stalls now count if they fill half of the time.
 - The patience could run on the replica's own clock. That stands still in a stall, so a starved leader took four times as long.
 - A gateway without a leader gave `maxBlocksAhead` no allowance, also in a hand-over.
