@@ -34,6 +34,11 @@ serves only then. It asks once most voters are trusted, so a power cut during th
 
 Until `finish-upgrade`, a voter's anchor of release 5 stands in for that of its log. Otherwise an upgrade with a stop would need a waiver.
 
+That was not enough, as two tests of upgrades showed: release 1 wrote no anchor, and later ones none before their first promise. So no anchor is
+asked for while settlement has the rules of a release before 5, under which this release promises nothing. The book's rules would not do, since a
+backup has old ones. One case still needs the waiver: a network of release 5 that has never promised, has paused a chain or refused a logged
+request, and is upgraded with a stop. It looks like a backup of a network that has lost its first receipts.
+
 ## The simulation
 
 A world without anchors would now wait at every restart of a majority. So its operator waives them, also when disks were rolled back,

@@ -88,3 +88,24 @@ func TestTheAnchorOfRelease5IsAWitness(t *testing.T) {
 		}
 	}
 }
+
+// Release 1 wrote no anchor, and the next three none before the first promise. A backup from then looks the same.
+//
+// Guarantees: G35.
+func TestSequencersNeedNoAnchorsUntilSettlementHasRulesUnderWhichTheyPromise(t *testing.T) {
+	for _, founded := range []genesis.Release{0, genesis.Release4} {
+		for _, isUpgraded := range []bool{false, true} {
+			c, inForce := newOldCluster(t, founded)
+			c.run(100 * time.Millisecond)
+			restore := c.backUp()
+			if isUpgraded {
+				*inForce = genesis.Release5
+			}
+			restore(anchorsAreLost)
+			c.run(4 * time.Second)
+			if waits := strings.Contains(c.problems(), "have lost their anchors"); waits != isUpgraded || c.serves() == isUpgraded {
+				t.Errorf("release %d, upgraded since: %t, a replica serves: %t, and they say %q", founded, isUpgraded, c.serves(), c.problems())
+			}
+		}
+	}
+}

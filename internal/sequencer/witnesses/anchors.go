@@ -23,6 +23,9 @@ func (w *Guard) unvouchedMajority() (lost []string) {
 	if w.replica.Trust().HasIntactMajority || !voting.MayHaveBeenMajority(len(lost), len(voters)) || !w.eras.IsInUse() {
 		return nil
 	}
+	if w.needsNoAnchors() {
+		return nil
+	}
 	return lost
 }
 

@@ -3,6 +3,7 @@ package witnesses
 import (
 	"encoding/binary"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/anchor"
 	"github.com/keelhaul/keelhaul/promise"
@@ -23,6 +24,13 @@ func (w *Guard) excuseByOldAnchor(voter string, old *protocol.HighestSequence) {
 	if !w.isUpgraded() && (old.Sequence > 0 || old.Basis != protocol.Basis{}) {
 		w.excuse(voter)
 	}
+}
+
+// needsNoAnchors reports whether the rules of a release before 5 are in force. Under those this release promises nothing, and
+// the receipts of theirs waited for the chains. Their sequencers had no anchor, or none before their first promise.
+func (w *Guard) needsNoAnchors() bool {
+	status := w.settlement.Status()
+	return status != nil && max(status.Release, w.network.Genesis.FirstRelease()) < genesis.Release5
 }
 
 // ForOldAnchor returns what the anchor of release 5 should hold now, or the zero Point if it needs no change.
