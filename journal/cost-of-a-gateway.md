@@ -84,3 +84,31 @@ We had counted a third fewer instructions. But the arithmetic fell to 35% of the
 - **Held receipts** were all scanned for each message about deliveries. They now wait in a queue for each chain. Our first version released
   them chain by chain, and two of the sequencer's tests noticed the changed order.
 
+## The whole network
+
+These are 8 s each of steady.json on that EPYC, with two gateways, in turn. "Before" is the same commit without the new digits, hex, poll
+rounds and [load generator](load-generator.md#checking-receipts-for-less). Everything was served, and every audit was clean. A star marks a
+run from which the host withheld over three cores.
+
+| rate | | p50 / p99, ms | decoding, p50 / p99 | gateways, cores | load generator |
+| --- | --- | --- | --- | --- | --- |
+| 40,000 | before | 5.1 / 13.5 | 0.46 / 2.6 | 4.35 | 2.68 |
+| | after | 4.5 / 9.5 | 0.41 / 2.1 | 4.30 | 2.37 |
+| 80,000 | before | 44 / 157*, 11.6 / 28, 9.0 / 51 | 4.1 / 36*, 0.84 / 7.0, 0.57 / 4.5 | 7.07*, 7.19, 7.04 | 4.69*, 4.61, 4.39 |
+| | after | 10.7 / 28, 10.8 / 25, 7.3 / 18 | 0.67 / 7.3, 0.64 / 6.6, 0.51 / 4.1 | 7.13, 7.30, 7.25 | 3.98, 3.96, 3.90 |
+| | after, four gateways | 12.4 / 36 | 0.70 / 7.3 | 7.83 | 4.00 |
+| | after, built with a profile | 6.8 / 16 | 0.49 / 4.5 | 6.92 | 3.75 |
+| 100,000 | before | 30 / 133 | 3.5 / 23 | 8.17 | 5.36 |
+| | after | 15.7 / 43 | 1.4 / 10.7 | 7.84 | 4.41 |
+
+- **No run at 80,000 met 15 ms, and the gateways take no less time.** The new digits and hex should have saved 5%. Our guess is that the
+  helpers' wake-ups and smaller batches spend that. The poll rounds were not timed by themselves.
+- **Two gateways are enough for 100,000.** At 80,000, four took more processor time, and were no quicker. So the defaults stay.
+- **A build with a profile** (`go build -pgo`) took 3 to 5% less in gateways, chains and the generator, in its one run. It is not in use, because
+  one run proves little, and every dependency is then compiled a second time.
+- **The tail was not traced.** At 80,000, decoding takes 4 to 7 ms at p99, the leader's check 6 to 8, and replication 9 to 13.
+- **A run of 60 s at 80,000 served only 84%.** It switched nine settings at random, the collectors among them, and says nothing about those.
+  From its 8th second on, latency was mostly hundreds of milliseconds. Fsyncs took 56 ms at p99, and replication 158, so the disk is the
+  first suspect. Runs of 8 s do not show this.
+
+An earlier set of eleven runs is void, because its host withheld 10 to 15 cores. It served 61 to 88% of 80,000 and 100,000, and 40,000 took 46 to 48 ms at p50.

@@ -31,3 +31,18 @@ is signed again if a refusal has changed them.
 
 So the pacers now share one timetable, and wake in turn. That [cut the p99 to 0.2 ms](runs/cost-of-the-new-path.md), on a quicker network. The
 cores fell by a fifth, and so miss the goal of a half.
+
+## Checking receipts for less
+
+These are shares of the generator's profile on a Xeon without AVX-512. The second profile was taken at 60,000 a second, and the first at 40,000.
+
+| change | before | after |
+| --- | --- | --- |
+| A receipt in the gateway's exact form is read without a parser, and its hex 16 bytes at a time | 8.6% | 4.5% |
+| Receipts gather for 10 ms once their time is taken, at half as many checkers, so the batches' signatures fill their passes | 8.4% | 4.0% |
+| The proofs of a batch share their hashes | 3.1% | 2.2% |
+| Request IDs are hashed side by side | 2.4% | under 1.5% |
+| A signature takes two products of 64-bit limbs | 2.3% | under 1.5% |
+
+Together [they save](cost-of-a-gateway.md#the-whole-network) 12% at 40,000 a second, 14% at 80,000 and 18% at 100,000, where the generator
+takes 4.4 cores. **That misses the goal of a half again.** The kernel now takes a third, and hashing an eighth. Nothing else is over 5%.
