@@ -10,7 +10,7 @@ Profiles are from 18 cores of a shared Xeon, with AVX-512 turned off. "4.2 / 8.7
 ## Where the time goes
 
 These are µs a request, before the changes, from one profile of 4 s each. The second network was short of threads, so its
-entries had about 600 requests and not 47. It shows what the code takes without its costs for each entry.
+writes had about 480 requests and not 47. It shows what the code takes without its costs for each entry.
 
 | | the leader, at 40,000 | in large entries | a follower, at 40,000 | in large entries |
 | --- | --- | --- | --- | --- |
@@ -25,8 +25,8 @@ entries had about 600 requests and not 47. It shows what the code takes without 
 
 So **large entries alone would give about 50 µs for all three, and small ones are the price of a short wait.** At 5,000 requests a
 second the three still take 1.7 cores. Within each row the profile is flat. For one entry at 40,000, the leader made 24 system
-calls and a follower 31, of which 8 are the sleeps of Go's monitor thread, and 7 are futexes. The floor needs about five. The leader
-sends 2,290 bytes a request: 690 to each follower, 710 to the chains and 200 to the gateways.
+calls, and a follower 31, of which 8 were the sleeps of Go's monitor thread and 7 futexes. The floor's leader made 25 for each of its
+writes, and took 5 µs a request, so system calls are not the difference. Our leader sends 2,290 bytes a request: 690 to each follower, 710 to the chains and 200 to the gateways.
 
 ## Threads
 
@@ -91,7 +91,8 @@ Raft's copy of an entry is the write to cold memory that any assembly needs, so 
 
 ## Uneven load
 
-Each is one run of 10 s, in turn on one machine. All were served in full.
+Each is one run of 10 s, in turn on one machine, with the second sweep's build and [before the anchor followed the log](the-write-path.md).
+All were served in full.
 
 | workload | p50 / p99 | the sequencers' cores | stolen |
 | --- | --- | --- | --- |
