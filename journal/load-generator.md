@@ -46,3 +46,6 @@ These are shares of the generator's profile on a Xeon without AVX-512. The secon
 
 Together [they save](cost-of-a-gateway.md#the-whole-network) 12% at 40,000 a second, 14% at 80,000 and 18% at 100,000, where the generator
 takes 4.4 cores. **That misses the goal of a half again.** The kernel now takes a third, and hashing an eighth. Nothing else is over 5%.
+
+On a starved machine, a run then got a false "no receipt for 5 s" from the audit, with its history out of order by seconds. A checker that was behind
+ended all refusals of its backlog before the receipts. Receipts now gather by the time of their arrival, so a checker's order holds to 10 ms.

@@ -73,7 +73,6 @@ func (k *checker) add(a answer) {
 func (k *checker) run(ctx context.Context) {
 	var answers []answer
 	var texts []byte
-	var provedAt history.Time
 	for ctx.Err() == nil {
 		time.Sleep(checkSpacing)
 		takenAt := k.now()
@@ -81,18 +80,28 @@ func (k *checker) run(ctx context.Context) {
 		answers, k.arrived = k.arrived, answers[:0]
 		texts, k.texts = k.texts, texts[:0]
 		k.mu.Unlock()
-		for i := range answers {
-			if a := &answers[i]; !k.read(a) {
-				a.client.abandon(a.socket)
-			}
-		}
+		k.readAll(answers)
 		k.readThrough.Store(uint64(takenAt))
-		if takenAt.Since(provedAt) >= proofSpacing {
-			k.checkReceipts()
-			provedAt = takenAt
-		}
+		k.checkReceiptsIfDue(takenAt)
 	}
 	k.checkReceipts()
+}
+
+// readAll handles answers. However far the checker is behind, requests end within proofSpacing of the order of their answers, on
+// which the audit relies.
+func (k *checker) readAll(answers []answer) {
+	for i := range answers {
+		a := &answers[i]
+		if k.checkReceiptsIfDue(a.arrived); !k.read(a) {
+			a.client.abandon(a.socket)
+		}
+	}
+}
+
+func (k *checker) checkReceiptsIfDue(now history.Time) {
+	if len(k.requests) > 0 && now.Since(k.requests[0].Done()) >= proofSpacing {
+		k.checkReceipts()
+	}
 }
 
 // read handles an answer, and reports whether to stay with its gateway. After the end of a socket, a malformed answer

@@ -2,6 +2,7 @@ package load
 
 import (
 	"encoding/json"
+	"fmt"
 	"math/big"
 	"slices"
 	"testing"
@@ -147,6 +148,22 @@ func TestAGatewayIsNotLeftForAnswersThatTheGeneratorHasYetToCheck(t *testing.T) 
 	}
 	if resent != 0 {
 		t.Errorf("%d requests were sent again", resent)
+	}
+}
+
+func TestACheckerThatIsBehindEndsRequestsInTheOrderOfTheirAnswers(t *testing.T) {
+	g := New(newRun(t, 0.1), []string{"http://gateway.invalid"}, "test")
+	c := g.clients[0]
+	results := []string{`"result":` + string(new(promise.Receipt).AppendJSON(nil)), `"error":{}`}
+	var answers []answer
+	for id, result := range results {
+		c.wallet.add(&request{Request: &history.Request{Sender: uint32(id)}})
+		text := fmt.Appendf(nil, `{"jsonrpc":"2.0","id":%d,%s}`, id, result)
+		answers = append(answers, answer{client: c, arrived: history.Time(id) * proofSpacing, text: text})
+	}
+	c.checker.readAll(answers)
+	if ended := len(g.ended); ended != 2 || (<-g.ended).Sender != 0 {
+		t.Errorf("%d requests have ended, and the one with the earlier answer is not the first", ended)
 	}
 }
 
