@@ -1068,5 +1068,6 @@ The command removes the last three from a bug that is no longer open.
 | 2921 | [After a silent leader at the peak, load is refused for seconds](2921-a-silent-leader-at-the-peak.md) | open |
 | 2922 | [A leader that is starved half of the time stays, if its machine has no idle core](2922-half-starved-leader-on-a-full-host.md) | open |
 | 3000 | [On a busy EVM chain, a leg without funds holds up its sender's next requests](3000-a-leg-without-funds-holds-up-its-sender.md) | open |
+| 3120 | [The operator can take a user's withdrawal as its own deposit](3120-operator-takes-a-withdrawal-as-a-deposit.md) | fixed |
 
 <!-- end of generated -->

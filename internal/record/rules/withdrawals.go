@@ -17,8 +17,8 @@ import (
 
 // This file finds users' withdrawals in final blocks, and their promises. transit/withdrawals.go credits them.
 
-// IsWithdrawal reports whether a transaction on a chain is a user's withdrawal. One that the operator has announced as a deposit
-// counts as nothing else.
+// IsWithdrawal reports whether a transaction on a chain is a user's withdrawal. One that was announced as a deposit before
+// release 6 counts as nothing else.
 func (s *State) IsWithdrawal(chain int, tx *ethtx.Tx) bool {
 	c := &s.genesis.Chains[chain]
 	isAnnouncement := func(announced record.OperatorTx) bool { return bytes.Equal(announced.Funding, tx.Raw) }

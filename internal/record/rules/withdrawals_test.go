@@ -162,3 +162,20 @@ func TestTheWithdrawalsThatAreKeptHaveABound(t *testing.T) {
 		t.Errorf("the pages give other withdrawals: %v", err)
 	}
 }
+
+// The operator sees a withdrawal before any chain does.
+// Guarantees: G51.
+func TestTheOperatorCannotTakeAWithdrawalAsADeposit(t *testing.T) {
+	surety := &record.ChainTerms{Name: rulestest.SmallGenesis().Chains[rulestest.Quay].Name}
+	for kind, terms := range map[record.OperatorTxKind]*record.ChainTerms{record.DepositEscrow: nil, record.DepositBond: nil, record.DepositSurety: surety} {
+		g := publicGame(t)
+		tx := withdrawalOf(g, ferrow, 0, 70)
+		g.EndBlock(g.DepositOf(kind, 70, tx, terms))
+		withdraw(g, tx)
+		wantWithdrawn(t, g, 70, 0, 0)
+		g.EndBlock(g.DepositOf(kind, 70, g.TransferOf(ferrow, 1, 70), terms))
+		if g.Nonce() != 1 {
+			t.Errorf("%d deposits of kind %d are announced, and only that of a plain transfer should be", g.Nonce(), kind)
+		}
+	}
+}

@@ -53,6 +53,9 @@ func (t *Transit) CheckDeposit(g *genesis.Genesis, release genesis.Release, raw 
 	if tx.To != payments.DepositVault || tx.Value != *amount {
 		return 0, d, fmt.Errorf("a deposit's transaction pays exactly its amount to %s", payments.DepositVault)
 	}
+	if release >= genesis.Release6 && string(tx.Data()) == promise.WithdrawalData {
+		return 0, d, errors.New("that transaction is its sender's withdrawal, and so funds no deposit")
+	}
 	// A deposit counts once its transaction is in a block, so that must not be able to fail.
 	if g.Chains[chain].GuardsVault && tx.GasForCode() < evm.VaultGas {
 		return 0, d, fmt.Errorf("a deposit's transaction on %s leaves at least %d gas for the vault's code", g.Chains[chain].Name, evm.VaultGas)
