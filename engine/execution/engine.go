@@ -6,6 +6,7 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/VictoriaMetrics/fastcache"
 	"github.com/ethereum/go-ethereum/common"
@@ -31,6 +32,7 @@ type Engine struct {
 
 	plan     atomic.Pointer[plan]
 	wake     chan struct{} // tells the executor to follow the plan
+	sealWait time.Duration // for awaitSeal
 	sealing  sync.Mutex
 	executed atomic.Uint64 // counts the executions of legs
 
@@ -63,7 +65,7 @@ var errNotFed = errors.New("the node has yet to name its open blocks")
 func New(chain *core.BlockChain, db ethdb.Database, pruner *pruning.Pruner) *Engine {
 	e := &Engine{chain: chain, db: db, pruner: pruner, wake: make(chan struct{}, 1), changed: make(chan struct{}), err: errNotFed}
 	e.blocks, e.nodes, e.code = map[uint64]*block{}, cachedNodes{db, fastcache.New(nodeCacheBytes)}, state.NewCodeDB(db)
-	e.tries = triedb.NewDatabase(e.nodes, triedb.HashDefaults)
+	e.tries, e.sealWait = triedb.NewDatabase(e.nodes, triedb.HashDefaults), defaultSealWait
 	e.plan.Store(new(plan))
 	return e
 }
@@ -144,11 +146,15 @@ func (e *Engine) Feed(feed *engineapi.Feed, _ *engineapi.None) error {
 		return err
 	}
 	e.plan.Store(next)
+	e.nudge()
+	return nil
+}
+
+func (e *Engine) nudge() {
 	select {
 	case e.wake <- struct{}{}:
 	default:
 	}
-	return nil
 }
 
 // Await implements engineapi.MethodAwait.

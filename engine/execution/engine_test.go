@@ -3,6 +3,7 @@ package execution
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
@@ -86,6 +87,25 @@ func TestALegThatHasSeenAWrongForecastRunsAgain(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Guarantees: G55.
+func TestABacklogOfLegsThatReadTheirParentsHashIsExecutedOnce(t *testing.T) {
+	r := newRig(t)
+	r.sealWait = time.Hour
+	const backlog = 5
+	blocks := make([]engineapi.Block, backlog+behindBlocks)
+	for i := range blocks {
+		if blocks[i] = r.block(uint64(i + 1)); i < backlog {
+			leg, _ := r.run(storeParentsHash)
+			blocks[i].Legs = []engineapi.Leg{leg}
+		}
+	}
+	for i := range backlog {
+		want(t, "the feed's error", r.Feed(r.feedOf(blocks[i:]...), nil), nil)
+		r.seal(blocks[i])
+	}
+	want(t, "the count of executions", r.executed.Load(), backlog)
 }
 
 func TestAForecastThatChangesReachesTheLaterLegs(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -84,7 +85,7 @@ func (x *executor) follow(ctx context.Context, p *plan) (*view, error) {
 		}
 	}
 	x.keep(len(p.blocks))
-	after, payments := x.sealed, evm.Credits(nil)
+	after, payments, hasWaited := x.sealed, evm.Credits(nil), false
 	for i := range p.blocks {
 		planned := &p.blocks[i]
 		if i < len(x.open) && x.open[i].since != planned.since {
@@ -98,6 +99,10 @@ func (x *executor) follow(ctx context.Context, p *plan) (*view, error) {
 		b := x.open[i].block
 		if len(b.done()) < len(planned.Legs) {
 			x.keep(i + 1) // Only empty blocks follow one that gains legs, unless the node has been rebuilt.
+			if isBehind := len(p.blocks)-i > behindBlocks; i > 0 && isBehind && !hasWaited {
+				x.awaitSeal(ctx, p.parent)
+				hasWaited = true
+			}
 			if err := x.runRest(ctx, b, planned.Legs, p.parent); err != nil {
 				return nil, err
 			}
@@ -107,6 +112,28 @@ func (x *executor) follow(ctx context.Context, p *plan) (*view, error) {
 	clear(x.suspects.accounts)
 	clear(x.suspects.slots)
 	return after, nil
+}
+
+// A leg that runs before its block's parent is sealed may have to run again, and cannot be stopped. A backlog of slow legs could then take
+// twice the time that the bound on gas allows for. So an executor that is behind lets the seals go first, unless they are slow themselves.
+const (
+	// behindBlocks is how many blocks must follow one whose legs have yet to run.
+	behindBlocks    = 2
+	defaultSealWait = 500 * time.Millisecond
+)
+
+// awaitSeal waits a while for a plan with another parent.
+func (x *executor) awaitSeal(ctx context.Context, parent common.Hash) {
+	e := x.engine
+	defer e.nudge() // It may have taken the signal of a later plan.
+	ctx, cancel := context.WithTimeout(ctx, e.sealWait)
+	defer cancel()
+	for ctx.Err() == nil && e.plan.Load().parent == parent {
+		select {
+		case <-e.wake:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // keep drops the open blocks but for the first ones.

@@ -147,8 +147,8 @@ func paying(b engineapi.Block, to common.Address) engineapi.Block {
 	return b
 }
 
-// tryFeed feeds the blocks after the engine's head, as a node does that has fed the legs of its plan before.
-func (r *rig) tryFeed(blocks ...engineapi.Block) error {
+// feedOf names the blocks after the engine's head, as a node does that has fed the legs of its plan before.
+func (r *rig) feedOf(blocks ...engineapi.Block) *engineapi.Feed {
 	feed := &engineapi.Feed{Parent: r.chain.CurrentBlock().Hash(), Certain: r.certain}
 	for _, b := range blocks {
 		open := engineapi.OpenBlock{Block: b}
@@ -158,7 +158,11 @@ func (r *rig) tryFeed(blocks ...engineapi.Block) error {
 		}
 		feed.Blocks = append(feed.Blocks, open)
 	}
-	if err := r.Feed(feed, nil); err != nil {
+	return feed
+}
+
+func (r *rig) tryFeed(blocks ...engineapi.Block) error {
+	if err := r.Feed(r.feedOf(blocks...), nil); err != nil {
 		return err
 	}
 	version := r.plan.Load().version

@@ -75,6 +75,11 @@ func (r *Reads) ResultsAfter(ctx context.Context, from *api.ResultCursor, final 
 		e.mu.Lock()
 		p, err, changed := &pager{pendingState: e.pending, recent: e.recent, stored: r.stored}, e.err, e.changed
 		e.mu.Unlock()
+		if err == nil && p.sealedNumber() < uint64(final) && e.chain.GetCanonicalHash(uint64(final)) == finalHash {
+			// The pending state stays as it is for as long as the executor has a backlog, while blocks become final.
+			p.pendingState = new(pendingState)
+			p.view, err = e.viewOf(finalHash)
+		}
 		if err == nil {
 			err = p.read(ctx, from, uint64(final), finalHash)
 		}

@@ -132,3 +132,16 @@ func TestStoredBlocksGiveTheSameResultsInBoundedPages(t *testing.T) {
 	resumed := &follower{rig: r, cursor: early}
 	want(t, "the page after an old cursor", resumed.next(), "2.1 2.2 2.3 3.1 elsewhere final:0")
 }
+
+// Guarantees: G60.
+func TestFinalBlocksAreStreamedWhileTheExecutorHasABacklog(t *testing.T) {
+	r := newRig(t)
+	r.feed(r.block(1))
+	f := &follower{rig: r}
+	want(t, "the start", f.next(), "final:0")
+	r.seal(r.block(1, r.call(&bob, ""))) // The executor ends no later plan.
+	r.seal(r.block(2, r.call(&bob, "")))
+	f.final = 2
+	want(t, "the page", f.next(), "1.0 2.0 final:2")
+	want(t, "a new reader's start", (&follower{rig: r, final: 2}).next(), "final:2")
+}

@@ -178,7 +178,7 @@ func (r *Reads) HaveCode(addresses []common.Address) (bool, error) {
 	pending, err := r.engine.pendingState()
 	for i := 0; i < len(addresses) && err == nil; i++ {
 		var a account
-		if a, err = pending.account(addresses[i]); a.codeHash != (common.Hash{}) && a.codeHash != types.EmptyCodeHash {
+		if a, err = pending.account(addresses[i]); a.codeHash != (common.Hash{}) && a.codeHash != types.EmptyCodeHash || pending.isPrecompile(addresses[i]) {
 			return true, nil
 		}
 	}
@@ -186,6 +186,11 @@ func (r *Reads) HaveCode(addresses []common.Address) (bool, error) {
 		return false, notReadyError{err}
 	}
 	return false, nil
+}
+
+// isPrecompile reports whether a call of an address runs code, although its account has none.
+func (v view) isPrecompile(address common.Address) bool {
+	return slices.Contains(vm.ActivePrecompiles(v.chain.Config().Rules(v.header().Number, true, v.header().Time)), address)
 }
 
 // EstimateCalls implements engineapi.MethodEstimateCalls. Each call runs after those before it.

@@ -1068,6 +1068,10 @@ The command removes the last three from a bug that is no longer open.
 | 2921 | [After a silent leader at the peak, load is refused for seconds](2921-a-silent-leader-at-the-peak.md) | open |
 | 2922 | [A leader that is starved half of the time stays, if its machine has no idle core](2922-half-starved-leader-on-a-full-host.md) | open |
 | 3000 | [On a busy EVM chain, a leg without funds holds up its sender's next requests](3000-a-leg-without-funds-holds-up-its-sender.md) | open |
+| 3100 | [A backlog of slow legs that read their parent's hash earns penalties](3100-backlog-of-slow-legs-runs-twice.md) | fixed |
+| 3101 | [The stream of results stands still while slow legs are waiting](3101-stream-stands-still-in-a-backlog.md) | fixed |
+| 3102 | [The estimate of a payment to a precompile is too low](3102-estimate-of-a-payment-to-a-precompile.md) | fixed |
+| 3103 | [A call without jumps runs on after its turn has ended](3103-call-without-jumps-runs-on.md) | open |
 | 3120 | [The operator can take a user's withdrawal as its own deposit](3120-operator-takes-a-withdrawal-as-a-deposit.md) | fixed |
 
 <!-- end of generated -->
