@@ -193,7 +193,7 @@ A few terms recur:
 - [the-disk-behind-the-receipt.md](the-disk-behind-the-receipt.md): The scrubbers' readahead was the disk's largest burst. Background
   pieces are written at random moments.
 - [bytes-behind-the-receipt.md](bytes-behind-the-receipt.md): Every byte that the nodes write. Blocks are compressed, and checkpoints rarer.
-- [the-write-path.md](the-write-path.md): What slows the fsync of a replica. A busy log fills its next file ahead, and on a quick disk the anchor carries nothing.
+- [the-write-path.md](the-write-path.md): What slows the fsync of a replica. A busy log fills its next file ahead, and the anchor still carries the entries.
 - [cost-behind-the-receipt.md](cost-behind-the-receipt.md): The time and memory of chains, members and oracles. Balances stay sorted.
 - [log-has-the-disk.md](log-has-the-disk.md): Background writers back off when the disk is slow, and settlement writes
   its data once. holes.md removed the hard links that did so.

@@ -4,7 +4,7 @@ Each replica writes an anchor *beside* each write of its log. The anchor carries
 acknowledgement leaves before both are durable. A majority whose anchors show that it has forgotten nothing elects a leader, once
 most witnesses agree. The rules are pure functions in `internal/platform/raftlog/voting`, and
 `internal/platform/raftlog/model/restart` searches their states. This file has the design, and the log's half of what was built.
-[witnesses.md](witnesses.md) has the other. [Since then](the-write-path.md) the anchor carries entries only on a slow disk.
+[witnesses.md](witnesses.md) has the other. [A later trial](the-write-path.md) kept Carried.
 The sections up to "What stays outside" were written before that, and "today" in them is release 5.
 
 ## The problem

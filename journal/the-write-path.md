@@ -1,8 +1,8 @@
 # A replica's write: fresh blocks, and the anchor's bytes
 
 **Found:** a write costs trips to the device, and our own writers fill most of its time. **Decided:** a busy log fills its next file ahead.
-On a quick disk the anchor follows the log and carries nothing, and the log does not wait for it. **That misses 250 MB/s, and it puts a second, small
-fsync in series**, which measured no slower than writing each entry twice.
+The log no longer waits for the event loop, or for an anchor that follows it. An anchor that carries nothing on a quick disk saved 80 MB/s, but cost a receipt
+0.15 ms, and was reverted. **So we miss 250 MB/s**, and still write about 380.
 
 ## The trace
 
@@ -79,12 +79,32 @@ Six more runs on a machine of its own, and one at 80,000 on the busy one, showed
 - Overlapping writes of the log itself lost in the model of three replicas: a request waited 0.47 / 1.56 ms, against 0.34 / 1.13. The device is one queue.
   `O_DIRECT` for the log gave 0.33 / 1.01, which is too little for [its costs](log-has-the-disk.md).
 
-**On a slow disk a second fsync doubles the commit**, and there the bytes matter less. So the anchor still carries if no write of the log in the last 200 ms took under
+**On a slow disk a second fsync doubles the commit**, and there the bytes matter less. So in that design the anchor still carried if no write of the log in the last 200 ms took under
 0.7 ms, and 3 ns for each byte. The quickest write shows the device's own time, whatever is queued. Our first rule lacked the time for the bytes, so large groups
 made a busy disk look slow. [An earlier rule](intact-majority.md#what-it-costs-a-receipt) went by consecutive writes. A
 busy shared disk would trip that, and then get more bytes.
 
 With several writers, one could append behind a write that had failed, and so give an entry the wrong index. A failure now ends all writes.
+
+### Why it was reverted
+
+We had let a second fsync into the series, against the design's rule, because the busy machine showed no cost. That was a wrong guess. Its threads waited for cores, which
+hurt the design that wakes a second one. So we landed it (`da7d515a`, `b2ef54ef`), and then timed exactly that code on a 32-core EPYC of its own, with the choice drawn anew every 0.25 s
+for 30 s. The table has the gateway's p50 / p99 in ms, in the slots in which the host withheld under one core. **Only the first run counts as a whole.**
+
+| requests a second | most cores withheld | Carried | Pipelined | the sequencers' MB/s | their cores |
+| --- | --- | --- | --- | --- | --- |
+| 40,000 | 1.9 | 2.79 / 6.89 | 2.94 / 7.03 | 259; 184 | 5.2; 4.7 |
+| 40,000 | 8.1 | 2.86 / 50 | 3.22 / 768 | 300; 175 | 4.9; 4.3 |
+| 40,000 | 10.8 | 2.65 / 6.80 | 2.77 / 7.02 | 234; 137 | 5.0; 4.7 |
+| 40,000 | 15.9 | 2.88 / 7.29 | 3.10 / 8.14 | 224; 140 | 5.3; 4.7 |
+| 80,000 | 6.7 | 10.4 / 115 | 9.3 / 53 | 384; 295 | 4.8; 5.2 |
+| 80,000 | 15.1 | 34 / 257 | 23 / 184 | 311; 315 | 5.4; 5.4 |
+
+The bytes include the zeros of a new log. We did not explain the stall in the second run. Over all its slots, the first run gave the clients 4.2 / 9.7 ms.
+
+At 40,000 the series costs 4 to 13% at p50, and saves 0.5 cores and 80 MB/s. Latency comes first, so the anchor carries again. At 80,000 it seemed to gain, in runs that do
+not count. A lower `CarryBytes` would now give just that, since a larger group is pipelined. Time it on a quiet host first.
 
 ## Chains, members and oracles
 

@@ -34,7 +34,7 @@ func (h *nodeHost) openLog(log epochs.Log) (*Sequencer, *storage.Files, error) {
 	s.keeper.Stopwatch = func() time.Duration { return time.Since(began) }
 	options := storage.Options{
 		Streams: admission.Streams, LogBytes: logBytes,
-		Anchor: raftlog.AnchorPath(h.Node, log.ID()), CarryBytes: storage.MaxCarryBytes, CarriesOnlyIfSlow: true,
+		Anchor: raftlog.AnchorPath(h.Node, log.ID()), CarryBytes: storage.MaxCarryBytes,
 	}
 	if err := epochs.PruneLogs(h.DataDir, h.Net.Tuning.KeptOldLogs()); err != nil {
 		h.Logger.Warn("cannot remove the oldest logs that overrides have left", "error", err)

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -49,9 +48,7 @@ type anchorFile struct {
 	writing sync.Mutex
 	err     error // err is that of a write that has failed. The next would overwrite the only sound slot.
 
-	// Only begin uses the fields below.
-	planned Anchor    // planned is what the anchor will be once every group that has begun is finished.
-	quickAt time.Time // quickAt is when a write of the log was last quick.
+	planned Anchor // planned is what the anchor will be once every group that has begun is finished. Only begin uses it.
 }
 
 // openAnchor opens or creates an anchor's file, and makes what it has read durable.
@@ -147,52 +144,21 @@ func (a *anchorFile) store() error {
 	return a.file.Sync()
 }
 
-// Entries that the anchor carries are written twice, which spares them a second fsync in series. That pays only if an fsync
-// takes long by itself, and not because it queues behind other writes. So the anchor carries entries only while no write of
-// entries within quickFor has taken under quickWrite, and quickPerByte for its size. See journal/the-write-path.md.
-const (
-	quickWrite   = 700 * time.Microsecond
-	quickPerByte = 3 * time.Nanosecond
-	quickFor     = 200 * time.Millisecond
-)
-
 // begin makes a group of writes durable in the log, through writeLog. Unless it fails, finish must follow.
-func (a *anchorFile) begin(writes []Write, options *Options, writeLog func() error) (p AnchorPlan, err error) {
-	carryBytes := options.CarryBytes
-	if options.CarriesOnlyIfSlow && time.Since(a.quickAt) < quickFor {
-		carryBytes = 0
-	}
+func (a *anchorFile) begin(writes []Write, carryBytes int, writeLog func() error) (p AnchorPlan, err error) {
 	p = a.planned.Plan(writes, carryBytes)
 	a.planned = p.Next
-	timedWrite := func() error {
-		began := time.Now()
-		err := writeLog()
-		size := time.Duration(entryBytes(writes))
-		if ended := time.Now(); size > 0 && ended.Sub(began) < quickWrite+size*quickPerByte {
-			a.quickAt = ended
-		}
-		return err
-	}
 	if p.FollowsLog && p.Lowered == nil {
-		err = timedWrite() // The anchor may still be writing the group before.
+		err = writeLog() // The anchor may still be writing the group before.
 		a.writing.Lock()
 	} else {
 		a.writing.Lock()
-		err = a.writeBeside(p, timedWrite)
+		err = a.writeBeside(p, writeLog)
 	}
 	if err != nil {
 		a.writing.Unlock()
 	}
 	return p, err
-}
-
-func entryBytes(writes []Write) (bytes int) {
-	for _, w := range writes {
-		for _, entry := range w.Entries {
-			bytes += SizeOf(entry)
-		}
-	}
-	return bytes
 }
 
 // writeBeside writes the log, and makes the writes of the anchor that go before it or beside it.

@@ -57,8 +57,6 @@ type Options struct {
 	// CarryBytes is the most that the anchor holds of a group of entries, up to MaxCarryBytes. Such a group is written twice,
 	// and its two fsyncs run side by side. For a larger group they run in series.
 	CarryBytes int
-	// CarriesOnlyIfSlow makes the anchor carry nothing while the disk is quick.
-	CarriesOnlyIfSlow bool
 }
 
 // Files are a replica's log, hard state and checkpoints on a disk. Calls of BeginWrite must not overlap, and Save, Receive and
@@ -308,7 +306,7 @@ func (f *Files) BeginWrite(writes []Write) (finish func() error) {
 	if f.writeErr == nil && f.anchor == nil {
 		f.writeErr = f.writeLog(writes)
 	} else if f.writeErr == nil {
-		plan, err := f.anchor.begin(writes, &f.options, func() error { return f.writeLog(writes) })
+		plan, err := f.anchor.begin(writes, f.options.CarryBytes, func() error { return f.writeLog(writes) })
 		if f.writeErr = err; err == nil {
 			return func() error { return f.anchor.finish(plan) }
 		}

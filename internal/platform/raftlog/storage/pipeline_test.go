@@ -6,7 +6,6 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
@@ -50,47 +49,6 @@ func TestTheLogTakesTheNextGroupWhileTheAnchorWritesOne(t *testing.T) {
 			t.Fatalf("a start finds %v, with the standing %d", found, standing)
 		}
 	}
-}
-
-func TestTheAnchorCarriesEntriesOnlyWhileEveryWriteIsSlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fsys, options := memfs.New(), anchoredFiles
-		options.CarriesOnlyIfSlow = true
-		f := openAnchored(t, fsys, options)
-		var log history
-		for i, step := range []struct {
-			eachChange time.Duration
-			carries    bool
-		}{{0, true}, {0, false}, {quickFor / 10, false}, {0, false}, {quickFor, false}, {quickWrite, true}, {0, true}, {0, false}} {
-			fsys.Observe(func() { time.Sleep(step.eachChange) })
-			next := uint64(i + 1)
-			log = log.replace(next, next, 1)
-			mustSucceed(t, f.Write([]Write{log.writeFrom(next)}))
-			if carries := len(f.anchor.last.Anchor.Carried) > 0; carries != step.carries {
-				t.Errorf("the anchor carries entry %d: %v", next, carries)
-			}
-		}
-	})
-}
-
-func TestADiskIsNotSlowBecauseItsWritesAreLarge(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fsys, options := memfs.New(), anchoredFiles
-		options.CarriesOnlyIfSlow, options.CarryBytes = true, MaxCarryBytes
-		f := openAnchored(t, fsys, options)
-		log := history{}.replace(1, 3, 1)
-		mustSucceed(t, f.Write([]Write{log[:1].writeFrom(1)}))
-		time.Sleep(quickFor)
-
-		large := log[:2].writeFrom(2)
-		large.Entries[0].Data = make([]byte, 200<<10)
-		fsys.Observe(func() { time.Sleep(quickWrite / 2) }) // The log allocates, writes and syncs.
-		mustSucceed(t, f.Write([]Write{large}))
-		mustSucceed(t, f.Write([]Write{log.writeFrom(3)}))
-		if len(f.anchor.last.Anchor.Carried) > 0 {
-			t.Error("the anchor carries an entry")
-		}
-	})
 }
 
 // Guarantees: G5.
