@@ -79,6 +79,22 @@ func TestAPrunedTransactionIsNeverDenied(t *testing.T) {
 	}
 }
 
+// Guarantees: G40, G56.
+func TestAPrunedBlockIsFoundByItsHash(t *testing.T) {
+	withCopies(t, func(t *testing.T, r *copiesRig) {
+		r.grow(1)
+		first := r.State.Head()
+		r.grow(89)
+		r.checkpoint()
+		Want(t, "error", r.disk.repairHistory(t.Context(), r.repairer), nil)
+		_, err := r.disk.History.Block(1)
+		Want(t, "the block is pruned", errors.Is(err, refusal.Pruned), true)
+		place, _, err := r.disk.History.Find(first.Hash)
+		Want(t, "error", err, nil)
+		Want(t, "the block with that hash", place.Block, 1)
+	})
+}
+
 func TestAChainDeniesNothingOnceEveryIndexIsLost(t *testing.T) {
 	withCopies(t, func(t *testing.T, r *copiesRig) {
 		r.grow(90)

@@ -38,7 +38,7 @@ func (s Span) isEmpty() bool { return s.First >= s.End }
 
 func (s Span) within(other Span) Span { return Span{max(s.First, other.First), min(s.End, other.End)} }
 
-// A table lists every transaction of some consecutive blocks.
+// A table lists every transaction of some consecutive blocks, and those blocks themselves, unless it is from before release 6.
 type table struct {
 	Span
 	entries []entry
@@ -115,6 +115,7 @@ func tableOf(blocks *blockstore.Store, s Span, fullEntries int) (*table, error) 
 		} else if err != nil {
 			return nil, err
 		}
+		t.entries = append(t.entries, entry{HashPrefix(b.Hash), t.End})
 		for _, hash := range hashes {
 			if hash != (common.Hash{}) {
 				t.entries = append(t.entries, entry{HashPrefix(hash), t.End})
