@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -40,6 +41,34 @@ type callPlace struct{ request, leg int }
 
 // estimate sets Gas in the calls of consecutive requests, where that needs an EVM, and returns the error of each request.
 func (c *Client) estimate(ctx context.Context, from common.Address, requests [][]Call) []error {
+	return estimateInOrder(requests, func(some [][]Call) []error { return c.estimateTogether(ctx, from, some) })
+}
+
+// estimateInOrder keeps each estimate clear of the requests that fail. The other calls of such a request have run, and will not be sent,
+// so those after it are estimated again. They are taken a few at a time then, or many failures would take quadratic time.
+func estimateInOrder(requests [][]Call, estimateTogether func([][]Call) []error) (errs []error) {
+	var passed [][]Call
+	for size := len(requests); len(errs) < len(requests); {
+		first, tried := len(errs), slices.Clone(passed)
+		for _, calls := range requests[first:min(first+size, len(requests))] {
+			tried = append(tried, slices.Clone(calls))
+		}
+		newErrs := estimateTogether(tried)[len(passed):]
+		for i, calls := range tried[len(passed):] {
+			copy(requests[first+i], calls)
+			if errs = append(errs, newErrs[i]); newErrs[i] == nil {
+				passed = append(passed, calls)
+			} else if len(calls) > 1 && errors.Is(newErrs[i], ErrWouldRevert) {
+				break
+			}
+		}
+		size = 2 * (len(errs) - first)
+	}
+	return errs
+}
+
+// estimateTogether is estimate with one question for each chain, in which every call runs after all those before it.
+func (c *Client) estimateTogether(ctx context.Context, from common.Address, requests [][]Call) []error {
 	byChain := map[string][]callPlace{}
 	for i, calls := range requests {
 		for leg, call := range calls {

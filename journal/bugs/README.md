@@ -1072,6 +1072,9 @@ The command removes the last three from a bug that is no longer open.
 | 3101 | [The stream of results stands still while slow legs are waiting](3101-stream-stands-still-in-a-backlog.md) | fixed |
 | 3102 | [The estimate of a payment to a precompile is too low](3102-estimate-of-a-payment-to-a-precompile.md) | fixed |
 | 3103 | [A call without jumps runs on after its turn has ended](3103-call-without-jumps-runs-on.md) | open |
+| 3104 | [A pruned block reads as null by its hash](3104-pruned-block-reads-as-null.md) | fixed |
+| 3105 | [An engine that loses its disk behind a backlog of slow contracts misses deadlines](3105-lost-engine-behind-slow-contracts.md) | open |
+| 3106 | [A request that fails its estimate spoils those after it](3106-failed-request-spoils-later-estimates.md) | fixed |
 | 3120 | [The operator can take a user's withdrawal as its own deposit](3120-operator-takes-a-withdrawal-as-a-deposit.md) | fixed |
 
 <!-- end of generated -->

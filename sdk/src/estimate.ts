@@ -6,6 +6,7 @@ import { parseQuantity } from './receipt.js'
 
 /** What an estimate needs to know of a call. */
 export type Unestimated = { chain: string; to: Address; value?: bigint; data?: Hex; gas?: bigint }
+type Requests = (readonly Unestimated[])[]
 type Estimate = { gas?: Hex; error?: string; revert?: Hex }
 type Place = { call: Unestimated; request: number; leg: number }
 
@@ -13,7 +14,38 @@ type Place = { call: Unestimated; request: number; leg: number }
  * Sets `gas` in the calls of consecutive requests, where that needs an EVM, and returns the error of each request. Each call is
  * tried after all promised legs and the calls before it.
  */
-export async function estimateCalls(pool: EndpointPool, network: Network, from: Address, requests: (readonly Unestimated[])[]) {
+export function estimateCalls(pool: EndpointPool, network: Network, from: Address, requests: Requests) {
+  return estimateInOrder(requests, (some) => estimateTogether(pool, network, from, some))
+}
+
+/**
+ * Keeps each estimate clear of the requests that fail. The other calls of such a request have run, and will not be sent, so those
+ * after it are estimated again. They are taken a few at a time then, or many failures would take quadratic time.
+ */
+export async function estimateInOrder(requests: Requests, together: (some: Requests) => Promise<unknown[]>) {
+  const errors: unknown[] = []
+  const passed: Requests = []
+  for (let size = requests.length; errors.length < requests.length; ) {
+    const first = errors.length
+    const tried = requests.slice(first, first + size).map((calls) => calls.map((call) => ({ ...call })))
+    const newErrors = (await together([...passed, ...tried])).slice(passed.length)
+    for (const [i, calls] of tried.entries()) {
+      for (const [leg, call] of (requests[first + i] ?? []).entries()) {
+        const gas = calls[leg]?.gas
+        if (gas !== undefined && gas !== call.gas) call.gas = gas
+      }
+      const error = newErrors[i]
+      errors.push(error)
+      if (!error) passed.push(calls)
+      else if (calls.length > 1 && error instanceof KeelhaulError && error.reason === 'would_revert') break
+    }
+    size = 2 * (errors.length - first)
+  }
+  return errors
+}
+
+/** Asks one question for each chain, in which every call runs after all those before it. */
+async function estimateTogether(pool: EndpointPool, network: Network, from: Address, requests: Requests) {
   const errors: unknown[] = requests.map(() => undefined)
   const needsEstimate = ({ call }: Place) => call.gas === undefined && (call.data ?? '0x') !== '0x'
   // A sender has no code.
