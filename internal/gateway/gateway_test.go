@@ -286,7 +286,7 @@ func TestPromisesQueriesAndMetrics(t *testing.T) {
 	if status, _ := s.get("/readyz"); status == http.StatusOK || must(c.Slots(ctx))[0].Accepting {
 		t.Error("ready or accepting with no leader")
 	}
-	s.startLeader("sequencer-1", &fakeLeader{epoch: 1})
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, block: 8}) // A block that is due would need its chain's word.
 	slot := must(c.Slots(ctx))[3]
 	isFromLeader := slot.ChainID == quay && slot.OpenBlock == 9 && slot.GasLeft == 1000 && slot.Accepting
 	if status, _ := s.get("/readyz"); status != http.StatusOK || !isFromLeader {
