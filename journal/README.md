@@ -359,6 +359,7 @@ has the latest figures.
 - [runs/check-of-the-evm-engine.md](runs/check-of-the-evm-engine.md): Random contracts under faults, with each early result compared to the final one.
 - [runs/check-of-results-and-pruning.md](runs/check-of-results-and-pruning.md): Streams, trials and pruned reads against stock geth under faults, and two ways to a penalty.
 - [runs/cost-of-the-new-path.md](runs/cost-of-the-new-path.md): The new path against release 5, at the full load.
+- [runs/check-of-exits-and-keys.md](runs/check-of-exits-and-keys.md): An independent check of withdrawals, open promises, the operator's key, and chains that join and leave.
 - [runs/review-of-judges-in-release-6.md](runs/review-of-judges-in-release-6.md): Which changed tests and judges had become looser,
   and which bugs were closed too soon.
 - [runs/check-of-the-tests-of-the-new-path.md](runs/check-of-the-tests-of-the-new-path.md): Which tests the receipt at the commit

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -96,6 +97,18 @@ func TestAWaitingWithdrawalKeepsNoChainFromClosing(t *testing.T) {
 	for supply, isExplained := range map[uint64]bool{157: true, 158: false} {
 		if err := e.checkSince(t.Context(), &exitStatus{Supply: hexutil.U256{supply}}); (err == nil) != isExplained {
 			t.Errorf("with a supply of %d: %v", supply, err)
+		}
+	}
+}
+
+func TestAChainThatKeepsItsStateNamesTheEtherInItsVault(t *testing.T) {
+	status := exitStatus{Supply: hexutil.U256{9e18}, Stray: hexutil.U256{1e18}, Withdrawing: hexutil.U256{2e18}}
+	e := newExit(t, status)
+	e.keepsState, e.mayAbandonContracts = true, true
+	_, err := e.balances(t.Context(), &status)
+	for _, words := range []string{"redeem the 6 ", "3 are in the deposit vault", "--abandon 9"} {
+		if err == nil || !strings.Contains(err.Error(), words) {
+			t.Errorf("%v lacks %q", err, words)
 		}
 	}
 }

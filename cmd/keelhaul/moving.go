@@ -5,14 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/chain/moving"
 	"github.com/keelhaul/keelhaul/internal/chain/store"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -60,6 +63,26 @@ type leaveCmd struct {
 	Name string `arg:"" help:"The EVM chain's name."`
 	Data string `required:"" type:"existingdir" placeholder:"DIR" help:"The data directory of a stopped node of that chain, or copies/NAME of a member or a backup."`
 	Out  string `required:"" type:"path" placeholder:"DIR" help:"The new directory for geth."`
+
+	LoseChainBlocks bool `help:"Leave even if settlement has later final blocks than --data."`
+}
+
+// finalBlockTimeout is how long leave waits for settlement, which may be gone for good.
+const finalBlockTimeout = 3 * time.Second
+
+// finalBlock returns the last final block that the new directory must have, or 0.
+func (c *leaveCmd) finalBlock(ctx context.Context, network *config.Network, chainID uint64) promise.BlockNumber {
+	if c.LoseChainBlocks {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, finalBlockTimeout)
+	defer cancel()
+	var final struct{ Number hexutil.Uint64 }
+	members := jsonrpc.NewHedgedCaller(finalBlockTimeout/6, network.CallURLs(config.Settlement))
+	if members.Call(ctx, &final, "keelhaul_getFinalBlock", hexutil.Uint64(chainID)) != nil {
+		fmt.Printf("Settlement does not answer, so nothing shows whether %s has the last final block.\n", c.Data)
+	}
+	return promise.BlockNumber(final.Number)
 }
 
 func (c *leaveCmd) Run(ctx context.Context) error {
@@ -83,8 +106,11 @@ func (c *leaveCmd) Run(ctx context.Context) error {
 	}
 	departure := &moving.Departure{Genesis: g, Chain: chain, From: c.Data, ImportDir: network.ImportDir(c.Name), Program: program, Out: c.Out}
 	departure.Progress = func(reached, last promise.BlockNumber) { fmt.Printf("Executed block %d of %d.\n", reached, last) }
+	departure.Final = c.finalBlock(ctx, network, g.Chains[chain].ChainID)
 	head, err := departure.Run(ctx)
-	if err != nil {
+	if errors.Is(err, moving.ErrBehind) {
+		return fmt.Errorf("%w; stop all of the chain's nodes and take a later directory, or add --lose-chain-blocks", err)
+	} else if err != nil {
 		return err
 	}
 	fmt.Printf("%s has the state of %s after its block %d, and ends with block %d, %s. To go on alone, run:\n"+

@@ -81,6 +81,11 @@ func TestAChainJoinsAndLeavesWithItsState(t *testing.T) {
 	n.keelhaul("can withdraw only 0 wei", "withdraw", "1", "--chain", "skerry", "--key", n.user.hex)
 	n.keelhaul("stop its node first", "leave", "skerry", "--data", devnet.DataDir(n.Dir, "skerry"), "--out", filepath.Join(t.TempDir(), "geth"))
 
+	backup := filepath.Join(t.TempDir(), "backup")
+	n.keelhaul("", "backup", "--out", backup)
+	n.count(func() {})
+	n.keelhaul("would be undone", "leave", "skerry", "--data", filepath.Join(backup, "copies", "skerry"), "--out", filepath.Join(t.TempDir(), "geth"))
+
 	n.recoverFromBackup()
 	n.count(func() {})
 	n.keelhaul("--abandon-contracts", "admin", "remove-chain", "skerry")

@@ -24,12 +24,17 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// ErrBehind is wrapped by the error for a disk that lacks final blocks.
+var ErrBehind = errors.New("final transactions would be undone, and withdrawn ether would be back on the chain")
+
 // A Departure makes a directory for stock geth from one disk of an EVM chain. It needs no running node, and changes no disk.
 type Departure struct {
 	Genesis *genesis.Genesis
 	Chain   int
 	// From is the data directory of a stopped node, or a member's or a backup's copy. ImportDir is as in config.Network.
 	From, ImportDir string
+	// Final is the chain's last final block, or 0. From must reach it.
+	Final promise.BlockNumber
 	// Program is the engine's.
 	Program string
 	// Out must not exist. It appears at once, when it is whole.
@@ -80,6 +85,9 @@ func (d *Departure) copyBlocks(dir string) (last blockstore.ID, err error) {
 	rules := &d.Genesis.Chains[d.Chain]
 	if stopped.Saved.Final.ChainID != rules.ChainID || stopped.Last() == 0 {
 		return last, fmt.Errorf("%s has no blocks of %s", d.From, rules.Name)
+	}
+	if stopped.Last() < d.Final {
+		return last, fmt.Errorf("%s ends with block %d, and block %d is final: %w", d.From, stopped.Last(), d.Final, ErrBehind)
 	}
 	remains, err := salvage.Salvage{Genesis: d.Genesis, Chain: d.Chain, Disks: []*salvage.StoppedDisk{stopped}}.Run()
 	if err != nil {
