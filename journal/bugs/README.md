@@ -1076,5 +1076,9 @@ The command removes the last three from a bug that is no longer open.
 | 3105 | [An engine that loses its disk behind a backlog of slow contracts misses deadlines](3105-lost-engine-behind-slow-contracts.md) | open |
 | 3106 | [A request that fails its estimate spoils those after it](3106-failed-request-spoils-later-estimates.md) | fixed |
 | 3120 | [The operator can take a user's withdrawal as its own deposit](3120-operator-takes-a-withdrawal-as-a-deposit.md) | fixed |
+| 3121 | [`leave` undoes final blocks unasked](3121-leave-undoes-final-blocks-unasked.md) | fixed |
+| 3122 | [`remove-chain --keeps-state` does not say that it abandons withdrawals](3122-departure-abandons-withdrawals-unnamed.md) | fixed |
+| 3123 | [A brought account with code and a known key stops its chain](3123-brought-code-with-a-key-stops-its-chain.md) | open |
+| 3124 | [A chain's own ether buys penalties that another chain's surety pays](3124-own-ether-bets-on-another-surety.md) | open |
 
 <!-- end of generated -->

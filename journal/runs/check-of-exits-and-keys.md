@@ -25,9 +25,13 @@ and a successor from a backup and two chains' disks that undid 8 final blocks on
 | `retire-signer --stolen` | The leader's key, under load, twice | Another led, no request failed, and the key binds for 210 blocks. |
 | A bad import changes nothing | Files that were cut, altered, empty, random, or a genesis | Held. An account with code and a key stops its chain: [3123](../bugs/3123-brought-code-with-a-key-stops-its-chain.md), open. |
 | A chain leaves from one disk | A node, a member's copy, a backup, a predecessor's disk, a stalled chain; and damaged, empty and foreign directories | Stock geth, run on one of the results, went on. **An old disk undid final blocks unasked:** [3121](../bugs/3121-leave-undoes-final-blocks-unasked.md), fixed. |
+| Each command is safe to repeat | `add-chain --import`, `withdraw --nonce` and `set-operator`, each killed several times | Each took effect once. |
+
+After the fixes, the same network refused the deposit of bug 3120, and credited the user. A second successor, with `--operator` and an offline key,
+refused the key before it, and took an override that was signed offline. The faults under load were not repeated.
 
 `add-chain` and `remove-chain` end with an error if they are repeated after they have finished, and change nothing then.
 
 **Not covered:** a chain whose program forges fees or credits, which was judged only by reading; the TypeScript client; `Keelhaul.follow` in a
-contract; bundles of two senders; a thief's receipts; commands that are killed halfway; an override that is signed offline; `recover --operator`;
+contract; bundles of two senders; a thief's receipts; `leave` or `remove-chain` killed halfway;
 a pruned or a large state; an upgrade from release 5; cuts that drop unsynced writes; and high rates.
