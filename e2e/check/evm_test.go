@@ -89,6 +89,14 @@ func refuseAll(r *EVMRecording, _ *EVMChain) {
 	}
 }
 
+// revertWithoutRivals lets every leg revert with mustSucceed true, so that none has counted.
+func revertWithoutRivals(r *EVMRecording, c *EVMChain) {
+	editReceipts(c, func(r *Result) { r.Status, r.Logs = 0, nil })
+	for _, request := range r.Requests {
+		request.MustSucceed = true
+	}
+}
+
 func firstWithResults(c *EVMChain) int {
 	return slices.IndexFunc(c.Updates, func(u Update) bool { return len(u.Results) > 0 })
 }
@@ -103,6 +111,7 @@ var evmDoctorings = map[string]struct {
 	"a result comes twice":  {resultsStream, func(_ *EVMRecording, c *EVMChain) { c.Updates = append(c.Updates, c.Updates[firstWithResults(c)]) }},
 	"a final one goes back": {resultsStream, func(_ *EVMRecording, c *EVMChain) { c.Updates = append(c.Updates, Update{RemovedFrom: c.First}) }},
 	"a tried leg reverts":   {triedSucceeds, func(_ *EVMRecording, c *EVMChain) { editReceipts(c, func(r *Result) { r.Status = 0 }) }},
+	"nobody has raced it":   {triedSucceeds, revertWithoutRivals},
 	"a good leg is refused": {revertIsTrue, refuseAll},
 	"a refused leg lands":   {evmLeavesTrace, refuseAll},
 }

@@ -194,7 +194,8 @@ func (j *evmJudge) checkRequest(request *EVMRequest) {
 				// With true, a leg may be beaten by one that had no receipt yet when it was sent.
 				count, _ := j.fatalCount(request, i)
 				promised, wasReceived := j.received[count]
-				wasRaced := request.MustSucceed == true && count > 0 && (!wasReceived || !promised.Before(sent))
+				_, wasReached := j.firstSent[count]
+				wasRaced := request.MustSucceed == true && count > 0 && wasReached && (!wasReceived || !promised.Before(sent))
 				j.expect(triedSucceeds, final.Status == 1 || wasRaced || j.isExcused(leg.Location, sent), "%+v has reverted", leg)
 			}
 		}
