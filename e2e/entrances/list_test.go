@@ -99,8 +99,11 @@ var (
 // notMethods are notifications, the start of two methods' names, a metric, a name with which nodes probe, and a method of remote signers.
 var notMethods = []string{"eth_subscription", "keelhaul_subscription", "eth_getBlockBy", "keelhaul_ready", "rpc.probe", "eth_signTypedData"}
 
+// engineMethods are those that only a chain's node may call, at its engine. No entrance serves them.
+var engineMethods = strings.Fields(`eth_estimateCalls eth_haveCode eth_resultsAfter eth_tryBundle eth_useTool`)
+
 func TestEveryMethodAndRouteOfTheSourceIsListed(t *testing.T) {
-	listed := slices.Clone(notMethods)
+	listed := slices.Concat(notMethods, engineMethods)
 	for name := range methods {
 		listed = append(listed, name)
 	}
@@ -108,7 +111,7 @@ func TestEveryMethodAndRouteOfTheSourceIsListed(t *testing.T) {
 		switch {
 		case err != nil:
 			return err
-		case entry.Name() == "testing" || entry.Name() == "geth" || entry.Name() == "engineapi": // These serve no public port.
+		case entry.Name() == "testing" || entry.Name() == "geth": // These serve no public port.
 			return fs.SkipDir
 		case filepath.Ext(path) != ".go" || strings.HasSuffix(path, "_test.go"):
 			return nil

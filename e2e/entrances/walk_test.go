@@ -117,6 +117,11 @@ func expectBounded(t *testing.T, url string, served map[string]bool) {
 		}
 		served[name] = served[name] || !strings.Contains(answer, "does not exist here")
 	}
+	for _, name := range engineMethods {
+		if answer := s.call(harness.Timeout, url, name, ""); !strings.Contains(answer, "does not exist here") {
+			t.Errorf("the engine's %s at %s gets %.200s", name, url, answer)
+		}
+	}
 	for _, message := range []string{strings.Repeat("[", 1000), "[" + strings.Repeat("{},", jsonrpc.MaxBatch) + "{}]"} {
 		if answer := s.send(harness.Timeout, http.MethodPost, url, message); !strings.Contains(answer, "too_large") {
 			t.Errorf("%.9s… at %s gets %.200s", message, url, answer)
