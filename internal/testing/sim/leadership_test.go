@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog/leadership"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
@@ -120,7 +121,7 @@ func TestTheTimeoutFollowsPausesThatGrowAndComesBack(t *testing.T) {
 	s := newStory(t)
 	s.runFor(3000)
 	leader, follower := s.sequencers[0], s.sequencers[1]
-	term, usual := leader.log.Term(), follower.log.Timing().Jitter
+	term, usual := leader.log.Term(), follower.log.Timing()
 	for _, pause := range []millis{60, 70, 100, 150, 250, 300, 300} {
 		s.pause(leader.node, pause)
 		s.runFor(pause + 50)
@@ -128,8 +129,11 @@ func TestTheTimeoutFollowsPausesThatGrowAndComesBack(t *testing.T) {
 	if !leader.log.LeadsIn(term) {
 		t.Fatal("the pauses have caused an election")
 	}
-	if longest := follower.log.Timing().Jitter; longest < 2*usual+s.Tuning.Election*3/2 || longest > 2*s.Tuning.Election {
-		t.Errorf("the timeout has grown by %v, against %v before", longest, usual)
+	failover := func(t leadership.Timing) time.Duration {
+		return s.Tuning.Election*3/2 + t.Jitter + 6*t.RoundTrip + 4*t.WriteTime
+	}
+	if longest := failover(follower.log.Timing()); longest < 2*failover(usual) || longest > 500*time.Millisecond {
+		t.Errorf("a failover would take %v, against %v before", longest, failover(usual))
 	}
 	s.runFor(3000)
 	s.pause(leader.node, 5000)

@@ -386,24 +386,23 @@ func TestASuddenDelayOnAllLinksHoldsRequestsUpForAtMostThreeSeconds(t *testing.T
 func TestASuddenDelayHoldsRequestsUpForAtMostThreeSecondsWheneverItBegins(t *testing.T) {
 	t.Parallel()
 	for later := millis(0); later < 2000; later += 35 {
-		s := newStory(t)
-		s.runFor(later)
-		s.delaySequencers(320)
-		if gap := s.timeUntilPromise(s.now); gap > 3000 {
-			t.Errorf("%v into the story, it left no receipt for %v", later.duration(), gap.duration())
-		}
+		expectAReceiptSoonAfterADelay(t, later, 320)
 	}
 }
 
 func TestASuddenRiseOfAllRoundTripsTo900MsHoldsRequestsUpForAtMostThreeSeconds(t *testing.T) {
 	t.Parallel()
 	for later := millis(0); later < 500; later += 125 {
-		s := newStory(t)
-		s.runFor(later)
-		s.delaySequencers(450)
-		if gap := s.timeUntilPromise(s.now); gap > 3000 {
-			t.Errorf("%v into the story, it left no receipt for %v", later.duration(), gap.duration())
-		}
+		expectAReceiptSoonAfterADelay(t, later, 450)
+	}
+}
+
+func expectAReceiptSoonAfterADelay(t *testing.T, later, delay millis) {
+	s := newStory(t)
+	s.runFor(later)
+	s.delaySequencers(delay)
+	if gap := s.timeUntilPromise(s.now); gap > 3000 {
+		t.Errorf("%v into the story, it left no receipt for %v", later.duration(), gap.duration())
 	}
 }
 
