@@ -144,7 +144,7 @@ func (w *world) isSumOfUnlistedPenalties(amount *big.Int, address common.Address
 		slices.Sort(sums)
 		sums = slices.Compact(sums)
 	}
-	kept := w.mayKeepOfWithdrawals(address)
+	kept := w.mayKeepOfWithdrawals(address, final)
 	return amount.IsUint64() && slices.ContainsFunc(sums, func(sum uint64) bool { return amount.Uint64()-sum <= kept })
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/promise"
@@ -58,7 +59,7 @@ func (w *world) judgeWithdrawals(final *outcome) {
 				return call(oracle.URL(), &listed, "keelhaul_getWithdrawals", hexutil.Uint64(id), r.sender.address, hexutil.Uint64(tx.Nonce()))
 			})
 			own := slices.DeleteFunc(listed.Withdrawals, func(i item) bool { return i.TxHash != tx.Hash() })
-			hasLanded := slices.ContainsFunc(final.blocks[id], func(b *chainBlock) bool { return b != nil && slices.Contains(b.Transactions, tx.Hash()) })
+			hasLanded := final.blockOf(tx) >= 0
 			if len(own) > 1 || (hasLanded != (len(own) == 1) && !final.lacksBlocks()) {
 				w.judge.violate(conservation, "the record lists %d withdrawals for %s, and whether that has landed is %t", len(own), tx.Hash(), hasLanded)
 			}
@@ -87,16 +88,33 @@ func (w *world) mayLackPromise(tx *types.Transaction, r *request, final *outcome
 
 // mayKeepOfWithdrawals sums an address's withdrawals that a successor may have undone. If it had paid one out already, it has that
 // ether twice, and the escrow pays. Only the loss of every copy of final blocks allows that.
-func (w *world) mayKeepOfWithdrawals(address common.Address) (wei uint64) {
+func (w *world) mayKeepOfWithdrawals(address common.Address, final *outcome) (wei uint64) {
+	counted := map[common.Hash]bool{}
 	for _, r := range w.users.requests {
 		if r.sender.address != address || r.sent > w.succeededAt || !r.mayBeAdmitted() || r.mustBeRefused || !w.mostMembersHaveLostData() {
 			continue
 		}
 		for _, tx := range r.txs {
-			if id := tx.ChainId().Uint64(); isWithdrawal(tx) && (id == w.leavingID || w.nodeOfChain(id).chainHasLostData()) {
+			if !isWithdrawal(tx) || counted[tx.Hash()] || w.wasNeverUndone(tx, final) {
+				continue
+			}
+			if id := tx.ChainId().Uint64(); id == w.leavingID || w.nodeOfChain(id).chainHasLostData() {
+				counted[tx.Hash()] = true
 				wei += tx.Value().Uint64()
 			}
 		}
 	}
 	return wei
+}
+
+// wasNeverUndone reports whether there was only one successor, and that has inherited the block of a transaction.
+func (w *world) wasNeverUndone(tx *types.Transaction, final *outcome) bool {
+	id, number := tx.ChainId().Uint64(), final.blockOf(tx)
+	isAtOrAfter := func(head genesis.Head) bool { return head.ChainID == id && head.Number >= promise.BlockNumber(number) }
+	return len(w.predecessors) == 1 && number >= 0 && slices.ContainsFunc(w.Genesis.Succession.Heads, isAtOrAfter)
+}
+
+// blockOf returns the number of the block that has a transaction, or -1.
+func (o *outcome) blockOf(tx *types.Transaction) int {
+	return slices.IndexFunc(o.blocks[tx.ChainId().Uint64()], func(b *chainBlock) bool { return b != nil && slices.Contains(b.Transactions, tx.Hash()) })
 }
