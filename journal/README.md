@@ -364,6 +364,8 @@ has the latest figures.
   and which bugs were closed too soon.
 - [runs/check-of-the-tests-of-the-new-path.md](runs/check-of-the-tests-of-the-new-path.md): Which tests the receipt at the commit
   and the intact majority made looser, and one rollback that is no longer noticed.
+- [runs/review-of-the-tests-of-scale-and-features.md](runs/review-of-the-tests-of-scale-and-features.md): Which tests the work on scale
+  and features made looser, and what holds the new arithmetic.
 
 ## Old words, for readers of old commits
 
