@@ -84,7 +84,16 @@ func TestAChainJoinsAndLeavesWithItsState(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	n.keelhaul("", "backup", "--out", backup)
 	n.count(func() {})
-	n.keelhaul("would be undone", "leave", "skerry", "--data", filepath.Join(backup, "copies", "skerry"), "--out", filepath.Join(t.TempDir(), "geth"))
+	harness.Eventually(t, "leave hears from settlement in time, and refuses the backup", func() error {
+		output, err := exec.CommandContext(t.Context(), harness.Binary, "leave", "skerry", "--dir", n.Dir,
+			"--data", filepath.Join(backup, "copies", "skerry"), "--out", filepath.Join(t.TempDir(), "geth")).CombinedOutput()
+		if strings.Contains(string(output), "Settlement does not answer") {
+			return errors.New(string(output))
+		} else if err == nil || !strings.Contains(string(output), "would be undone") {
+			t.Fatalf("leave: %v\n%s", err, output)
+		}
+		return nil
+	})
 
 	n.recoverFromBackup()
 	n.count(func() {})

@@ -1080,5 +1080,6 @@ The command removes the last three from a bug that is no longer open.
 | 3122 | [`remove-chain --keeps-state` does not say that it abandons withdrawals](3122-departure-abandons-withdrawals-unnamed.md) | fixed |
 | 3123 | [A brought account with code and a known key stops its chain](3123-brought-code-with-a-key-stops-its-chain.md) | open |
 | 3124 | [A chain's own ether buys penalties that another chain's surety pays](3124-own-ether-bets-on-another-surety.md) | open |
+| 3125 | [In a successor, a removed chain holds up every list of open promises](3125-removed-chain-holds-up-open-promises.md) | fixed |
 
 <!-- end of generated -->

@@ -1,7 +1,7 @@
 # An independent check of exits and keys
 
 It checked users' withdrawals, open promises, the operator's key, stolen signers, and EVM chains that join and leave, at commit de7b2a8f.
-The checker wrote none of that code, but did read it. The fixes of bugs 3120 to 3122 are the checker's own, and nobody else has checked them.
+The checker wrote none of that code, but did read it. The fixes of bugs 3120 to 3122 and 3125 are the checker's own, and nobody else has checked them.
 
 **The network** was public, with up to 16 real processes on one core of a busy machine: two simulated chains and an EVM chain, later a joined EVM
 chain and a simulated one with a surety. Ten users withdrew 1 ether and paid it out to a random chain, over and over, with the Go client.
@@ -28,7 +28,9 @@ and a successor from a backup and two chains' disks that undid 8 final blocks on
 | Each command is safe to repeat | `add-chain --import`, `withdraw --nonce` and `set-operator`, each killed several times | Each took effect once. |
 
 After the fixes, the same network refused the deposit of bug 3120, and credited the user. A second successor, with `--operator` and an offline key,
-refused the key before it, and took an override that was signed offline. The faults under load were not repeated.
+refused the key before it, and took an override that was signed offline.
+In it, **no list of open promises could be had**, since chains had been removed before: [3125](../bugs/3125-removed-chain-holds-up-open-promises.md), fixed.
+The load was then repeated through a killed leader of each log, and a kill of all processes.
 
 `add-chain` and `remove-chain` end with an error if they are repeated after they have finished, and change nothing then.
 

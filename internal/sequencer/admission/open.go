@@ -53,7 +53,7 @@ func (b *Book) OpenPromises() *OpenPromises {
 	}
 	for i, c := range b.chains {
 		o.final[c.ChainID] = c.Final
-		o.mayLackLegs = o.mayLackLegs || (!c.Dropped && c.Final < c.Skipped)
+		o.mayLackLegs = o.mayLackLegs || (!c.HasLeft() && c.Final < c.Skipped)
 		if c.Skipped > 0 {
 			o.LostUntilMs = max(o.LostUntilMs, uint64(b.genesis.SealMs(i, c.Skipped)))
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -58,6 +59,20 @@ func TestASendersPromisesAreOpenUntilTheirVerdicts(t *testing.T) {
 
 	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []promise.BlockNumber{9, 9}}})
 	r.wantOpenUnknown()
+}
+
+// Guarantees: G54.
+func TestAChainThatHasLeftHoldsUpNoListOfOpenPromises(t *testing.T) {
+	r := newRig(t)
+	r.changeChains(func(chains []genesis.Chain) []genesis.Chain {
+		chains[quay].ClosedAt, chains[quay].RemovedAt = 1e6, 1e6+2 // A successor keeps its predecessor's heights.
+		return chains
+	})
+	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []promise.BlockNumber{9, 9}}})
+	r.wantOpenUnknown()
+	r.status.Chains[ferrow].Final = 9
+	r.sendStatus()
+	r.wantOpen(1)
 }
 
 func TestABeneficiaryIsNoSender(t *testing.T) {
