@@ -27,9 +27,10 @@ Runs 3 and 4 had the fixes of 3100 to 3102.
 | G61: an `"exact"` leg succeeds, and a refusal costs nothing. | No leg of over 5,700 such requests reverted, and one did with `true`. No refused transaction landed. |
 | A pending nonce has every promised leg. | All 8,212 did. |
 | Reads, traces and simulations are geth's. | Over 21,000 answers were. The raw transaction of an unknown hash is null, where geth has `0x`. |
-| What is gone is `pruned`, and never empty or null. | About 19,000 reads were `pruned`, and no state read as empty. **By its hash a pruned block was null: [3104](../bugs/3104-pruned-block-reads-as-null.md).** Transactions were null beyond the index's 128 tables, as G40 allows. |
+| What is gone is `pruned`, and never empty or null. | About 19,000 reads were `pruned`, and no state read as empty. **By its hash a pruned block was null: [3104](../bugs/3104-pruned-block-reads-as-null.md).** Transactions were null beyond the index's 128 tables, as G40 allows. After the fix, a network said `pruned` for 5 minutes, on both kinds of chain. |
 | G56: a rebuilt engine has the same roots, in time. | Each of 7 imports took under 0.6 s, and geth took every later block. **Behind slow contracts, 16 of 57 promises broke: [3105](../bugs/3105-lost-engine-behind-slow-contracts.md).** |
 | G55: slow contracts break no promise. | **With a read of the parent's hash, 5 of 28 and 2 of 27 broke: [3100](../bugs/3100-backlog-of-slow-legs-runs-twice.md).** After the fix none of 60 did, and none of 62 with the bound on gas reached. |
+| Gas that is sold again leaves time for the seals. | For 50 s a client offered 670 million gas a second, of nothing but empty logs, or of new slots. All 513 and 1,896 promises were honored, and the final block was at most 6 s behind. |
 | A call stops soon after its client leaves. | **Not one without jumps: [3103](../bugs/3103-call-without-jumps-runs-on.md).** Traces and simulations kept to 50 million gas. |
 | An estimate is made after the client's earlier calls. | 300 dependent calls of the TypeScript client, sent at once, all succeeded. **A precompile got too little ([3102](../bugs/3102-estimate-of-a-payment-to-a-precompile.md)), and a failed request spoiled the next ([3106](../bugs/3106-failed-request-spoils-later-estimates.md)).** |
 | The usual contracts work. | Multicall3 and Permit2 gave the chain's own ID and domain. |
@@ -40,8 +41,8 @@ Runs 3 and 4 had the fixes of 3100 to 3102.
 - Loads near 5,000 a second, large states, archive nodes, and bundles over two EVM chains.
 - The Go client and both clients' own streams on a network. The subscribers spoke the plain protocol.
 - The EntryPoints and Safe's factory. `eth_callBundle` and the tools at `pending` got only a few calls by hand, with no fault.
-- A flood of costly reads, seals that are slow from writes or logs, and slow contracts beside a standby or with slots of 2 s.
-- No kill was aimed at a sweep, so none may have met one. A power cut of an engine may have been no more than a kill.
+- A flood of costly reads, seals that change many old slots of a large state, and slow contracts beside a standby or with slots of 2 s.
+- No kill was aimed at a sweep, so none may have met one. For an engine, the fault `power` is only a kill.
 
 The first slow legs were loops of `JUMPDEST` and of KZG, as [an earlier entry](../evm.md) suggests. On this engine and processor those run at over 100 million gas a second, and show nothing.
 A multiplication on BLS12-381 ran at 19 million.

@@ -8,7 +8,7 @@ import { createClient, http, zeroAddress } from 'viem'
 import { sleep } from '../src/pacing.js'
 import { toJson } from '../src/receipt.js'
 import { clientOf, good } from './mock-network.js'
-import { knownBug, serve } from './support.js'
+import { knownBug, serve, serveBatches } from './support.js'
 
 const receipt = parseReceipt(good)
 const honored = { status: 'honored', paid: 0n, missedLegs: [], settlementBlock: 1n }
@@ -50,9 +50,8 @@ test('a burst of other reads takes turns', async (t) => {
 
 test('claims that wait for a turn share one', async (t) => {
   let messages = 0
-  const url = await serve(t, async (request, response) => {
+  const url = await serveBatches(t, (calls, response) => {
     messages++
-    const calls = (await json(request)) as { id: number }[]
     response.end(JSON.stringify(calls.map(({ id }) => ({ id, result: hashPromise(receipt.promise) }))))
   })
   const { keelhaul } = createClient({ transport: http(url) }).extend(keelhaulActions())
@@ -62,8 +61,7 @@ test('claims that wait for a turn share one', async (t) => {
 
 test('no more claims are under way than a gateway relays', async (t) => {
   let [underWay, most] = [0, 0]
-  const url = await serve(t, async (request, response) => {
-    const calls = (await json(request)) as { id: number }[]
+  const url = await serveBatches(t, async (calls, response) => {
     underWay += calls.length
     most = Math.max(most, underWay)
     await sleep(100)
