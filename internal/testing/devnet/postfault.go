@@ -3,6 +3,7 @@ package devnet
 import (
 	"context"
 	"errors"
+	"io"
 	"reflect"
 	"slices"
 	"sync"
@@ -106,8 +107,8 @@ func (n *Network) cutPower(ctx context.Context, members []*member, processes []p
 	cuts.Wait()
 }
 
-// postFault posts to m the faults that a node applies to itself: those of its disk and its network. If the node is down, paused
-// or not listening yet, monitor posts them later.
+// postFault posts to m the faults that a node applies to itself: those of its disk and its network. If the node is down, paused,
+// dying or not listening yet, monitor posts them later.
 func (n *Network) postFault(ctx context.Context, m *member) error {
 	m.postMu.Lock()
 	defer m.postMu.Unlock()
@@ -124,7 +125,7 @@ func (n *Network) postFault(ctx context.Context, m *member) error {
 	err := httpJSON(ctx, m.URL+"/fault", want, nil)
 	if err == nil {
 		m.posted.Fault = want
-	} else if errors.Is(err, syscall.ECONNREFUSED) {
+	} else if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF) {
 		return nil
 	}
 	return err
