@@ -356,6 +356,7 @@ has the latest figures.
   had a clean audit. One run stalled for seconds with no fault.
 - [runs/seeds-of-release-5.md](runs/seeds-of-release-5.md): Fresh seeds of whole nodes by commit, and what failed.
 - [runs/check-of-who-leads.md](runs/check-of-who-leads.md): An independent check of G58, with what held and what did not.
+- [runs/check-of-the-write-path.md](runs/check-of-the-write-path.md): Power cuts down to the device, lost anchors, and a failover that fetches twice.
 - [runs/check-of-the-evm-engine.md](runs/check-of-the-evm-engine.md): Random contracts under faults, with each early result compared to the final one.
 - [runs/check-of-results-and-pruning.md](runs/check-of-results-and-pruning.md): Streams, trials and pruned reads against stock geth under faults, and two ways to a penalty.
 - [runs/cost-of-the-new-path.md](runs/cost-of-the-new-path.md): The new path against release 5, at the full load.

@@ -1081,5 +1081,7 @@ The command removes the last three from a bug that is no longer open.
 | 3123 | [A brought account with code and a known key stops its chain](3123-brought-code-with-a-key-stops-its-chain.md) | open |
 | 3124 | [A chain's own ether buys penalties that another chain's surety pays](3124-own-ether-bets-on-another-surety.md) | open |
 | 3125 | [In a successor, a removed chain holds up every list of open promises](3125-removed-chain-holds-up-open-promises.md) | fixed |
+| 3160 | [A fault that begins or ends just as its node dies ends the bench's run](3160-a-fault-that-meets-a-dying-node-ends-the-run.md) | fixed |
+| 3161 | [A failover during a fetch makes the follower fetch the same checkpoint again](3161-a-failover-makes-a-follower-fetch-its-checkpoint-twice.md) | open |
 
 <!-- end of generated -->

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/leadership"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // A follower is replica 2 of three. It is also its own host and state machine, and counts the calls that they receive.
@@ -37,6 +39,7 @@ func newFollower(t *testing.T) *follower {
 func (f *follower) FetchCheckpoint(Fetch)                                        { f.fetches++ }
 func (f *follower) SaveCheckpoint(EntryID, checkpoint.Saver, bool, func(uint64)) { f.saves++ }
 func (f *follower) CancelStalledFetch(time.Duration)                             { f.cancels++ }
+func (f *follower) DiscardFetched()                                              {}
 
 func (f *follower) Write(w storage.Write) {
 	f.nullHost.writes++
@@ -156,4 +159,23 @@ func TestAFetchIsCancelledOnlyOnceItsSourceFallsSilent(t *testing.T) {
 	if f.cancels == 0 {
 		t.Fatal("the follower still waits for a source that has been silent for three election timeouts")
 	}
+}
+
+// In a failover that needs this follower, nobody is served until it has installed a checkpoint.
+func TestACheckpointIsKeptIfItsSourceIsElectedDuringTheFetch(t *testing.T) {
+	f, at := newFollower(t), EntryID{Index: 100, Term: 1}
+	f.Receive(f.now, "third", &protocol.Raft{Incarnation: 3, ToIncarnation: f.incarnation, CanLead: true, Term: 1})
+	f.deliverMsgSnap(1, 1, at)
+	if f.source != "third" {
+		t.Fatalf("the fetch goes to %q", f.source)
+	}
+	f.checkpointFetched(f.now, at, func() { f.state = at })
+	f.deliverMsgSnap(3, 2, at)
+	f.Flush(f.now)
+	knownbug.Expect(t, 3161, func() error {
+		if f.state != at {
+			return errors.New("the follower discards the checkpoint of its new leader")
+		}
+		return nil
+	})
 }
