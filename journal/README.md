@@ -355,6 +355,8 @@ has the latest figures.
 - [runs/figures-of-release-4.md](runs/figures-of-release-4.md): Release 4 meets 15 ms on a quiet host, and every workload
   had a clean audit. One run stalled for seconds with no fault.
 - [runs/seeds-of-release-5.md](runs/seeds-of-release-5.md): Fresh seeds of whole nodes by commit, and what failed.
+- [runs/check-of-the-lead-and-overload.md](runs/check-of-the-lead-and-overload.md): An independent check of G16 and G58, and why refusals outlasted
+  their cause.
 - [runs/check-of-who-leads.md](runs/check-of-who-leads.md): An independent check of G58, with what held and what did not.
 - [runs/check-of-the-write-path.md](runs/check-of-the-write-path.md): Power cuts down to the device, lost anchors, and a failover that fetches twice.
 - [runs/check-of-the-evm-engine.md](runs/check-of-the-evm-engine.md): Random contracts under faults, with each early result compared to the final one.

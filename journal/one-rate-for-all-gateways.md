@@ -18,6 +18,7 @@ budget for 16 s. That made the others' cuts futile as well. In the model's tests
 - **A gateway also eases while it has under 85% of an equal share.** That replaces the rule for futile cuts.
 - **The capacity follows the total up.** It falls if easing only lengthens the round trip. Every 4 s all gateways add 15 ms of work. That
   replaces the whole budget of 0.7 s in every 30.
+- **While the total is below what was served before the cut**, they try half as much again once a second ([bug 2921](bugs/2921-a-silent-leader-at-the-peak.md)).
 - **A cut budget is given out in lumps**, so that frames and entries do not split ever further.
 - **In overload, a request goes out of turn only after 500 ms**, not 100. Nearly all of a flood's queue was older than 100 ms, so turns had a quarter of
   the capacity. In the model, 100 clients with half of a fair share each waited 265 ms, and 126 with this change.

@@ -4,10 +4,12 @@ package gateway
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
@@ -153,6 +155,77 @@ func TestACutFollowsALeaderThatChangesInAFlood(t *testing.T) {
 			t.Errorf("with %+v, %.0f%% of the capacity is served", leader, 100*used)
 		}
 	}
+}
+
+// TestRefusalsEndWithTheirCause lets the budgets be cut while the leader is slow. It then has its whole capacity again,
+// but a longer round trip, as a successor may have (bug 2921).
+// Guarantees: G16.
+func TestRefusalsEndWithTheirCause(t *testing.T) {
+	t.Parallel()
+	for _, distance := range []time.Duration{30 * time.Millisecond, 60 * time.Millisecond} {
+		m := newLoadModel(t, 2)
+		many, busy := m.unevenLoad()
+		m.capacity = 45
+		m.run(time.Second, many, busy)
+		m.capacity = 0
+		m.run(310*time.Millisecond, many, busy)
+		m.capacity, m.distance = 27, distance
+		if m.run(1500*time.Millisecond, many, busy); many.refused+busy.refused == 0 {
+			t.Fatal("the slow leader has caused no refusals")
+		}
+		m.capacity = 45
+		m.run(2*time.Second, many, busy)
+		m.run(2*time.Second, many, busy)
+		m.wantServed("2 s later, at "+distance.String(), many, 300*time.Millisecond)
+		m.wantServed("2 s later, at "+distance.String(), busy, 300*time.Millisecond)
+	}
+}
+
+// TestAFloodIsHeldWhateverTheSizeOfItsRequests sends requests that have nearly the bytes of two units, and count as one (bug 3180).
+// Guarantees: G16.
+func TestAFloodIsHeldWhateverTheSizeOfItsRequests(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 2)
+	light, flood := m.crowd(2, 1, 50, 1), m.crowd(18, 1, 18, 100)
+	flood.data = wire.AppendBytes(nil, append(binary.BigEndian.AppendUint64(nil, newRequest), make([]byte, 900)...))
+	m.run(3*time.Second, light, flood)
+	used := m.run(3*time.Second, light, flood)
+	if m.wantServed("in the flood", light, 100*time.Millisecond); used < 0.99 {
+		t.Errorf("%.1f%% of the capacity is served", 100*used)
+	}
+}
+
+// TestAFloodIsShedIfAnOutbidLeaderStays has a peer that is ahead for a moment now and then, and never wins (bug 3181).
+// Guarantees: G16.
+func TestAFloodIsShedIfAnOutbidLeaderStays(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 1)
+	m.capacity = 10
+	light, flood := m.crowd(1, 1, 50, 1), m.crowd(18, 1, 18, 30)
+	for since := 0; since < 9000; since += 50 {
+		m.isOutbid = since%250 == 0
+		m.run(50*time.Millisecond, light, flood)
+		if since >= 7000 && (flood.failedLate > 0 || light.longestWait > 100*time.Millisecond) {
+			t.Fatalf("after %d ms, %d calls are refused late, and a light one waits %v", since, flood.failedLate, light.longestWait)
+		}
+	}
+}
+
+// TestACutLeavesEnoughForARoundTripThatHasJustGrown has a whole budget that would carry over half of the load.
+func TestACutLeavesEnoughForARoundTripThatHasJustGrown(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 1)
+	clients := m.crowd(200, 1, 10, 1)
+	m.run(time.Second, clients)
+	m.distance = 350 * time.Millisecond
+	m.run(3*time.Second, clients)
+	m.run(2*time.Second, clients)
+	knownbug.Expect(t, 3182, func() error {
+		if clients.served < clients.refused {
+			return fmt.Errorf("%d calls are served, and %d refused (G16)", clients.served, clients.refused)
+		}
+		return nil
+	})
 }
 
 // TestWhichBacklogsAreOverload gives the queue a backlog of a set size in each step, of which the leader then answers a part.

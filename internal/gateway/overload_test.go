@@ -29,13 +29,16 @@ type loadModel struct {
 	distance time.Duration
 	// epoch is that of the leader, or 0 while there is none.
 	epoch uint64
+	// isOutbid says that the leader claims to be about to make way.
+	isOutbid bool
 
 	now time.Time
 	// queued waits for the leader, which has spent worked units on the first. answers are on their way back.
 	queued, answers []modelFrame
 	worked          int64
 	connections     uint64
-	decided         int64
+	// decided counts bytes, of which a small call stands for a whole unit's.
+	decided int64
 }
 
 type modelGateway struct {
@@ -49,6 +52,7 @@ type modelFrame struct {
 	from   *modelGateway
 	submit *protocol.Submit
 	units  int64
+	bytes  int64
 	due    time.Time
 }
 
@@ -100,7 +104,8 @@ func (g *modelGateway) Send(_ string, message any) {
 	if submit, ok := message.(*protocol.Submit); ok {
 		frame := modelFrame{from: g, submit: submit}
 		for in := (wire.Reader{Rest: submit.Requests}); in.More(); {
-			frame.units += forwarder.Units(len(in.Bytes()))
+			size := len(in.Bytes())
+			frame.units, frame.bytes = frame.units+forwarder.Units(size), frame.bytes+int64(max(size, 512))
 		}
 		g.model.queued = append(g.model.queued, frame)
 	}
@@ -191,7 +196,7 @@ func (m *loadModel) lead() {
 		m.worked = 0
 	}
 	for ; len(m.answers) > 0 && !m.now.Before(m.answers[0].due); m.answers = m.answers[1:] {
-		m.decided += m.answers[0].units
+		m.decided += m.answers[0].bytes
 		m.answers[0].from.Receive(m.now, "a", forwardertest.Answer(m.answers[0].submit))
 	}
 }
@@ -202,7 +207,7 @@ func (m *loadModel) heartbeat(to *modelGateway) any {
 		return new(protocol.Disconnected)
 	}
 	heartbeat := forwardertest.LeaderHeartbeat(1)
-	heartbeat.DecidedBytes, heartbeat.Gateways = uint64(m.decided)*512, uint64(len(m.gateways))
+	heartbeat.DecidedBytes, heartbeat.Gateways = uint64(m.decided), uint64(len(m.gateways))
 	for _, frames := range [][]modelFrame{m.answers, m.queued} {
 		for _, frame := range frames {
 			if s := frame.submit; frame.from == to {
@@ -216,6 +221,9 @@ func (m *loadModel) heartbeat(to *modelGateway) any {
 
 func (g *modelGateway) step(now time.Time) {
 	g.Receive(now, "a", g.model.heartbeat(g))
+	if g.model.isOutbid {
+		g.waiting.standing.excuse(now)
+	}
 	g.Tick(now)
 	if room := g.Room(now); g.waiting.hasWork(now, room) {
 		overdue, batch := g.waiting.take(now, room, maxFresh)
@@ -491,7 +499,7 @@ func TestNothingIsShedWhileASlowLeaderMakesWay(t *testing.T) {
 		m.capacity = slow
 		for since := 0; since < 1700; since += 25 {
 			if isOutbid := since >= 500; isOutbid {
-				m.gateways[0].waiting.standing.excusedAt = m.now
+				m.gateways[0].waiting.standing.excuse(m.now)
 			}
 			m.run(25*time.Millisecond, clients)
 			m.wantServed("behind the slow leader", clients, 2*time.Second)

@@ -112,7 +112,7 @@ func (q *recoveryQueue) end(now time.Time, units int64) (refused int64) {
 func (q *recoveryQueue) excuse(now time.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.waiting.standing.excusedAt = now
+	q.waiting.standing.excuse(now)
 }
 
 // allow lets requests leave the queue until that many units have left it in all. The caller must call allow every few

@@ -9,6 +9,8 @@ const (
 	// It must then shrink by one unit for every answeredPerShrink that are answered, and by one more for every
 	// refusedPerShrink that are refused. So the harder a flood is, the sooner its queue is short.
 	answeredPerShrink, refusedPerShrink = 16, 3
+	// longestExcuse is the time in which a slow leader makes way (G58).
+	longestExcuse = 3 * time.Second
 )
 
 // A standing follows a backlog from the moment when requests began to queue, and holds the gateway's one rule for overload:
@@ -28,8 +30,8 @@ type standing struct {
 	ceiling float64
 	// refusedAt is when a request was last refused, and heldAt when a long queue last waited for the leader.
 	refusedAt, heldAt time.Time
-	// excusedAt is when the leader last said protocol.Heartbeat.IsOutbid.
-	excusedAt time.Time
+	// firstExcusedAt and excusedAt are when the leader first and last excused this backlog, with protocol.Heartbeat.IsOutbid.
+	firstExcusedAt, excusedAt time.Time
 }
 
 // restartIfCalm is called while the queue is empty. That does not show that the load can be served if refusals have emptied
@@ -54,6 +56,16 @@ func (s *standing) age(now time.Time) time.Duration {
 	return min(now.Sub(s.since)-s.longestPause, now.Sub(s.excusedAt))
 }
 
+// excuse records that the leader is about to make way. One that says so again and again may yet stay (bug 3181).
+func (s *standing) excuse(now time.Time) {
+	if s.firstExcusedAt.IsZero() {
+		s.firstExcusedAt = now
+	}
+	if now.Sub(s.firstExcusedAt) < longestExcuse {
+		s.excusedAt = now
+	}
+}
+
 // accept records that units have joined the queue, and brought the backlog to that size.
 func (s *standing) accept(now time.Time, units, backlog int64) {
 	age := s.age(now)
@@ -69,6 +81,9 @@ func (s *standing) refuse(now time.Time, units int64) {
 	s.refusedAt = now
 	s.ceiling -= float64(units) / refusedPerShrink
 }
+
+// expire records that units have left the queue because they were overdue. That makes no room for others.
+func (s *standing) expire(units int64) { s.ceiling -= float64(units) }
 
 // answer records that the leader has answered some units.
 func (s *standing) answer(now time.Time, units int64) {

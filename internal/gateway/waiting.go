@@ -172,6 +172,7 @@ func (w *waitingRequests) take(now time.Time, room int64, signatures int) (overd
 		w.signatures -= p.signatures()
 		if p.isOverdue(now) {
 			overdue = append(overdue, p)
+			w.standing.expire(p.units)
 			return
 		}
 		batch = append(batch, p)

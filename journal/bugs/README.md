@@ -1065,7 +1065,7 @@ The command removes the last three from a bug that is no longer open.
 | 2823 | [A slow leader stays while both others have a handicap](2823-handicaps-leave-a-slow-leader-no-successor.md) | fixed |
 | 2824 | [A leader that is slow most of the time stays, if it has quick moments](2824-leader-that-is-slow-most-of-the-time-stays.md) | fixed |
 | 2920 | [On very slow disks, one queued commit refuses all held requests](2920-very-slow-disks-refuse-after-a-queued-commit.md) | fixed |
-| 2921 | [After a silent leader at the peak, load is refused for seconds](2921-a-silent-leader-at-the-peak.md) | open |
+| 2921 | [After a silent leader at the peak, load is refused for seconds](2921-a-silent-leader-at-the-peak.md) | partly fixed |
 | 2922 | [A leader that is starved half of the time stays, if its machine has no idle core](2922-half-starved-leader-on-a-full-host.md) | open |
 | 3000 | [On a busy EVM chain, a leg without funds holds up its sender's next requests](3000-a-leg-without-funds-holds-up-its-sender.md) | open |
 | 3100 | [A backlog of slow legs that read their parent's hash earns penalties](3100-backlog-of-slow-legs-runs-twice.md) | fixed |
@@ -1083,5 +1083,9 @@ The command removes the last three from a bug that is no longer open.
 | 3125 | [In a successor, a removed chain holds up every list of open promises](3125-removed-chain-holds-up-open-promises.md) | fixed |
 | 3160 | [A fault that begins or ends just as its node dies ends the bench's run](3160-a-fault-that-meets-a-dying-node-ends-the-run.md) | fixed |
 | 3161 | [A failover during a fetch makes the follower fetch the same checkpoint again](3161-a-failover-makes-a-follower-fetch-its-checkpoint-twice.md) | open |
+| 3180 | [A flood of requests of 600 to 1,000 bytes undoes the cut of the budget](3180-flood-of-mid-sized-requests-undoes-the-cut.md) | fixed |
+| 3181 | [Behind a leader that is outbid now and then, and stays, a flood is not shed](3181-outbid-leader-that-stays-sheds-nothing.md) | fixed |
+| 3182 | [A cut of the budget starves a leader whose round trip has just grown to 300 ms](3182-cut-starves-a-leader-that-has-just-become-distant.md) | open |
+| 3183 | [Near the capacity of a crowded host, the lead goes round for stalls that any leader has](3183-lead-goes-round-on-a-crowded-host.md) | open |
 
 <!-- end of generated -->

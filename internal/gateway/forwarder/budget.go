@@ -38,6 +38,8 @@ const (
 	leastShare = 0.85
 	// At each multiple of widenInterval on the clock, all gateways widen their cuts a little, in case the leader can do more.
 	widenInterval = 4 * time.Second
+	// At each multiple of retryInterval they try much wider cuts, while the leader does less than it did before the cut.
+	retryInterval = time.Second
 )
 
 // A budget is how many units a gateway may have under way at the leader. The rest waits in the gateway, where a light
@@ -54,13 +56,21 @@ type budget struct {
 	// last review did not ease it.
 	easedSince time.Time
 	easedFrom  reading
+	// rateToBeat is the totalRate that the retry of widenedAt must reach. It is 0 while none is under way.
+	rateToBeat float64
+	// hasBeenTight says that since the last retry the cut has been at its least, or has cost some of the capacity.
+	hasBeenTight bool
 	// isOpen is set while a lump is being given out.
 	isOpen bool
 	// These rates are in units a second. totalRate is what the leader answers to all gateways. A cut is judged by that, since
 	// gateways that each defended their own rate would outbid each other until nothing was cut.
 	answerRate, refusalRate, totalRate float64
+	// ownRate is this gateway's part of totalRate. The leader counts bytes, and so rounds no request down to whole units.
+	ownRate float64
 	// capacity begins as totalRate at the cut. It follows that rate up, and down only while easing does not help.
 	capacity float64
+	// calmRate is the totalRate of the load which was served before refusals began. It outlasts a few seconds of trouble.
+	calmRate float64
 	// decidedBytes and gateways are from the leader's last heartbeat.
 	decidedBytes, gateways uint64
 	// usualRoundTrip is that of the load which was served before refusals began.
@@ -69,6 +79,7 @@ type budget struct {
 	// The other fields count from reviewedAt on. waited sums the round trips of the units that were answered.
 	reviewedAt                 time.Time
 	answered, refused, decided int64
+	answeredBytes              int64
 	waited                     time.Duration
 }
 
@@ -78,14 +89,15 @@ type reading struct {
 	roundTrip time.Duration
 }
 
-// observe is given the answer to a frame of that many units, which was sent behind others that were in flight.
-func (b *budget) observe(sent, now time.Time, unitsAhead, units int64) {
+// observe is given the answer to a frame of that many units and bytes, which was sent behind others that were in flight.
+func (b *budget) observe(sent, now time.Time, unitsAhead, units, bytes int64) {
 	roundTrip := max(now.Sub(sent), time.Microsecond)
 	if b.answered == 0 && sent.After(b.reviewedAt) { // An idle time says nothing about the leader.
 		b.reviewedAt, b.decided = sent, 0
 	}
 	b.usualRoundTrip = cmp.Or(b.usualRoundTrip, roundTrip)
 	b.answered += units
+	b.answeredBytes += bytes
 	b.waited += time.Duration(units) * roundTrip
 	if now.Sub(b.reviewedAt) >= reviewInterval {
 		b.measure(now, unitsAhead+units)
@@ -109,13 +121,14 @@ func (b *budget) measure(now time.Time, inFlight int64) {
 	if b.decidedBytes == 0 {
 		b.decided = b.answered
 	}
-	b.totalRate = fade(b.totalRate, b.decided)
+	b.totalRate, b.ownRate = fade(b.totalRate, b.decided), fade(b.ownRate, b.answeredBytes/unitBytes)
 	if hasRoom := inFlight < b.units*3/4; hasRoom && b.refused == 0 && !b.isCut {
 		// It rises only slowly, because a flood makes a queue even before it has used up the budget.
 		mean := b.waited / time.Duration(b.answered)
 		b.usualRoundTrip = min(mean, max(b.usualRoundTrip*33/32, cutSpan/5))
+		b.calmRate += max((b.totalRate-b.calmRate)/4, -b.calmRate/128)
 	}
-	b.reviewedAt, b.answered, b.refused, b.decided, b.waited = now, 0, 0, 0, 0
+	b.reviewedAt, b.answered, b.answeredBytes, b.refused, b.decided, b.waited = now, 0, 0, 0, 0, 0
 }
 
 // review sets the budget. The leader has just answered all of inFlight units within one round trip.
@@ -127,9 +140,9 @@ func (b *budget) review(now time.Time, inFlight int64, roundTrip time.Duration) 
 	}
 	if !b.isCut {
 		if slowdown := float64(inFlight) / roundTrip.Seconds() / b.answerRate; slowdown < 0.75 { // The rates remember a burst.
-			b.answerRate, b.totalRate = slowdown*b.answerRate, slowdown*b.totalRate
+			b.answerRate, b.ownRate, b.totalRate = slowdown*b.answerRate, slowdown*b.ownRate, slowdown*b.totalRate
 		}
-		b.isCut, b.cutAt, b.widenedAt, b.units, b.capacity = true, now, now, 0, b.totalRate
+		b.isCut, b.cutAt, b.widenedAt, b.units, b.capacity, b.rateToBeat = true, now, now, 0, b.totalRate, 0
 	}
 	b.adjustCut(now, roundTrip)
 }
@@ -140,13 +153,36 @@ func (b *budget) adjustCut(now time.Time, roundTrip time.Duration) {
 	switch {
 	case isSettled && b.isTooDeep(roundTrip):
 		b.ease(now, roundTrip)
+	case isSettled && (b.rateToBeat > 0 || b.isRetryDue(now)):
+		b.retry(now, roundTrip)
 	case isSettled && b.widenedAt.Before(now.Truncate(widenInterval)):
 		b.units, b.widenedAt = b.units+unitsIn(cutSpan/2, b.answerRate), now
 	default:
 		b.units, b.easedSince = b.units-b.units/12, time.Time{}
 	}
 	least := unitsIn(min(max(cutSpan, 2*b.usualRoundTrip), wholeSpan), b.answerRate)
+	b.hasBeenTight = b.rateToBeat == 0 && (b.hasBeenTight || b.units <= least || b.totalRate < (1-quickLoss)*b.capacity)
 	b.units = min(max(b.units, least), maxWholeBudget)
+}
+
+// isRetryDue reports whether the leader does less than it did before the cut. A cut that has not been tight is not the cause.
+func (b *budget) isRetryDue(now time.Time) bool {
+	return b.totalRate < b.calmRate && b.hasBeenTight && b.widenedAt.Before(now.Truncate(retryInterval))
+}
+
+// retry adds half to a cut, as often as that beats the capacity, and takes the last try back. The capacity may have been
+// measured in trouble that is over, and nothing else shows how much more the leader could do now (bug 2921).
+func (b *budget) retry(now time.Time, roundTrip time.Duration) {
+	switch isTrying := b.rateToBeat > 0; {
+	case isTrying && now.Sub(b.widenedAt) < rateMemory+reviewInterval+roundTrip:
+		return
+	case isTrying && b.totalRate < b.rateToBeat:
+		b.units, b.rateToBeat = b.units*2/3, 0
+	default:
+		b.capacity = max(b.capacity, b.totalRate)
+		b.units, b.rateToBeat = b.units*3/2, (1+quickLoss/2)*b.capacity
+	}
+	b.widenedAt, b.easedSince = now, time.Time{}
 }
 
 // ease widens a cut. If that has only made the round trip longer, the capacity has fallen.
@@ -157,8 +193,11 @@ func (b *budget) ease(now time.Time, roundTrip time.Duration) {
 		return
 	}
 	onlyQueues := b.totalRate < (1+quickLoss)*b.easedFrom.rate && roundTrip > b.easedFrom.roundTrip*5/4
-	if !b.easedSince.IsZero() && onlyQueues && !b.isStarved() {
-		b.capacity, b.units = b.totalRate, b.units/3
+	if !b.easedSince.IsZero() && onlyQueues {
+		if b.capacity = b.totalRate; !b.isStarved(roundTrip) {
+			b.units /= 3
+		}
+		b.hasBeenTight = false
 	}
 	b.easedSince, b.easedFrom = now, reading{b.totalRate, roundTrip}
 }
@@ -170,11 +209,17 @@ func (b *budget) isTooDeep(roundTrip time.Duration) bool {
 		loss = slowLoss
 	}
 	loss = min(loss, b.refusalRate/2/(b.answerRate+b.refusalRate))
-	return b.isStarved() || b.totalRate < (1-loss)*b.capacity
+	return b.isStarved(roundTrip) || b.totalRate < (1-loss)*b.capacity
 }
 
-func (b *budget) isStarved() bool {
-	return b.gateways > 0 && b.answerRate < leastShare*b.totalRate/float64(b.gateways)
+// isStarved reports whether this gateway has too little of the leader, both by its requests' units and by their bytes.
+// Behind a long queue those rates swing, so its budget must be too small for an equal share as well.
+func (b *budget) isStarved(roundTrip time.Duration) bool {
+	if b.gateways == 0 {
+		return false
+	}
+	share := b.totalRate / float64(b.gateways)
+	return max(b.answerRate, b.ownRate) < leastShare*share && b.units < unitsIn(roundTrip, share)
 }
 
 // release returns how much of the room in the budget is to be used now.

@@ -138,6 +138,7 @@ type sentFrame[T any] struct {
 	size int
 	// units is the frame's work, and unitsAhead that of the frames which were in flight when it was sent.
 	units, unitsAhead int64
+	bytes             int64 // of its requests
 	// requests holds the frame's requests, less the expired ones at its front. So they match the last len(requests)
 	// outcomes of the answer.
 	requests []request[T]

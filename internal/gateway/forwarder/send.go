@@ -106,7 +106,7 @@ func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
 		f.resendTimerStart = now
 	}
 	frame := sentFrame[T]{number: f.nextFrame, sent: now, size: len(requests), requests: requests}
-	frame.units, frame.unitsAhead = units, f.unitsInFlight()
+	frame.units, frame.unitsAhead, frame.bytes = units, f.unitsInFlight(), int64(bytes)
 	f.inFlight = append(f.inFlight, frame)
 	submit := &protocol.Submit{
 		Incarnation: f.incarnation, Session: f.session, Frame: f.nextFrame, Epoch: f.epoch, Requests: f.joinData(requests, bytes),
