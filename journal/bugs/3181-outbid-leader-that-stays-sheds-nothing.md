@@ -8,4 +8,4 @@
   requests that were refused as overdue made room for others, so a queue of 2 s took many seconds to shrink.
 - **Fix:** One backlog is excused for at most 3 s. What leaves it as overdue lowers the size that it may have.
 - **Cost:** A second slow leader is not excused, if the backlog of the first still stands after 3 s.
-- **Test:** `TestAFloodIsShedIfAnOutbidLeaderStays`, which fails without either half of the fix.
+- **Test:** `TestAFloodIsShedIfAnOutbidLeaderStays`, which fails without the fix, and with only its first half.

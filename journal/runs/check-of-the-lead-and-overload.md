@@ -33,6 +33,9 @@ are 20 ms from everything, and for the first 3 s of that their fsyncs take 250 m
 | two unfinished versions of the fix | 0; 0 | under 1%; under 1% |
 | the fix | 3 | 3%, in spells of up to 2 s |
 
+One unfinished version refused 56% in the second after that span, when the round trip rose to 340 ms with whole budgets. The run with slow
+leaders and a distant failover also had an unfinished version.
+
 A trace of each review showed the capacity at 19,000 units a second for 15 s, where the network had served 55,000. After the pause it was about
 48,000, and the host was near its limit even without a fault. So **the pause's eight seconds were probably in part true overload**.
 
