@@ -9,7 +9,7 @@ The brief allows 3 s for a failover, wants work refused and not overcommitted, a
 
 | promise | result |
 | --- | --- |
-| No promise breaks, and every request is answered (G16 to G18) | Held in five runs of real processes: 7.2 million requests, none unanswered, and clean audits. |
+| No promise breaks, and every request is answered (G16 to G18) | Held in five of six runs of real processes (see below): 7.2 million requests, none unanswered, and clean audits. |
 | A failover takes at most 3 s (G17) | Held with all nodes 150 ms apart: gaps of 1.4 s after a kill, and 2.2 s after a pause. That is far over G18's 500 ms, which names no distance. |
 | A slow leader makes way within 3 s, and nothing is shed meanwhile (G58) | Held at 25,000 a second, once each: 80 ms away, fsyncs of 50 and of 200 ms, and stopped 90% of the time. |
 | The lead does not flap (G58) | Held in the simulation. Missed on the crowded host: [3183](../bugs/3183-lead-goes-round-on-a-crowded-host.md), open. |
@@ -51,7 +51,14 @@ capacity. Before, eight of twelve such cases still refused 41 to 63% after 6 s. 
 
 In twelve floods behind a leader that stayed slower, a light client's longest wait after 9 s was 73 to 346 ms before, and is 75 to 452.
 
+## One flood that proves nothing
+
+A sixth run, with the fixes, offered 120,000 a second for 10 s. All its processes together got 5 cores, and the generator sent up to 25 s
+late. No promise broke, but **its audit failed**: 973,095 requests counted as unanswered, and it saw no receipt for 13.9 s (G17). The lead
+moved six times. A gateway's trace shows answers until the end, so we take it for requests that had timed out before they were sent. We did not
+prove that, and did not repeat the run.
+
 ## Not covered
 
-A flood on real processes, so 3180 and 3181 are shown only in the model. 80,000 a second. Loss, a named zone, five sequencers, slow members,
+A sound flood on real processes, so 3180 and 3181 are shown only in the model. 80,000 a second. Loss, a named zone, five sequencers, slow members,
 chains and gateways, and gateways whose clocks differ, which then do not try wider cuts together.
