@@ -28,11 +28,12 @@ The fault `fsync` was drawn anew for each cut: absent, lasting, on one node, beg
 | `power`, which also wipes or corrupts one | 40,000 | 4 | 0.9 to 1.4 s | clean |
 | **The device is cut**, after which one sequencer stays off | 20,000 | 8 | 0.9 to 1.8 s | clean |
 | The same, with every second cut 0.1 to 1.2 s into the restart | 40,000 | 12 | 1.1 to 1.7 s | clean, and so is `e2e/check` |
+| The device is cut while an emptied follower fetches a checkpoint, or just afterwards; all restart | 20,000 | 7 | 0.6 to 0.9 s | clean, and so is `e2e/check` |
 
-The fault `power` keeps the names of files. So in the last two rows each sequencer's directory and each anchor had an ext4 of its own, on a loop device. All six were
+The fault `power` keeps the names of files. So in the last three rows each sequencer's directory and each anchor had an ext4 of its own, on a loop device. All six were
 shut down at once without a flush of their journals, and mounted again. Up to eight spare files were there. Two more runs † ended without an audit, over bug 3160.
 
-`TestABusyReplicaIsIntactAfterEveryPowerCut` is new. It tears pages at random while groups overlap, files are filled and recycled, entries are replaced, and the
+`TestABusyReplicaIsIntactAfterEveryPowerCut` is new. It drops unsynced pages at random while groups overlap, files are filled and recycled, entries are replaced, and the
 anchor carries or not. It passed some 270 lives †. It fails if the log is not synced, or if the anchor is not written, or written too early. It did not notice
 an anchor that is not lowered.
 
@@ -61,8 +62,10 @@ first and the last case, with more processor time. Starvation is the likely caus
 ## The rest
 
 - The faults of `behind.json`, in two shorter runs with fewer accounts, left gaps of 0.3, 1.6 and **3.6 s**. The last is bug 3161.
+- Five times, a sequencer's disk was left with 13 to 70 MiB at 20,000 a second. In four it stopped for lack of space, and in one that lasted for the 10 s.
+  All were then killed, and it served with one other within 2.4 s. The audit was clean.
 - The encoder gave the same bytes as that of `3f7daad9` for 126,000 random messages of all 42 kinds.
-- The simulation passed 100 fresh seeds of the cores, and 12 of whole nodes. One of those showed the known bug 1599.
+- The simulation passed 100 fresh seeds of the cores, and 24 of whole nodes. One of those showed the known bug 1599.
 
-**Not covered:** a full disk while a file is filled, other file systems than ext4, a device that tears a page or ignores a flush, a cut during a checkpoint's transfer
-other than by chance, a live clone behind a partition, and EVM chains. The leader's new loop was only read in part, and run in all of the above.
+**Not covered:** other file systems than ext4, a device that tears a page or ignores a flush,
+a live clone behind a partition, and EVM chains. The leader's new loop was only read in part, and run in all of the above.
