@@ -361,6 +361,7 @@ has the latest figures.
 - [runs/check-of-the-write-path.md](runs/check-of-the-write-path.md): Power cuts down to the device, lost anchors, and a failover that fetches twice.
 - [runs/check-of-the-evm-engine.md](runs/check-of-the-evm-engine.md): Random contracts under faults, with each early result compared to the final one.
 - [runs/check-of-results-and-pruning.md](runs/check-of-results-and-pruning.md): Streams, trials and pruned reads against stock geth under faults, and two ways to a penalty.
+- [runs/release-6-under-one-generator.md](runs/release-6-under-one-generator.md): Releases 5 and 6 at the full load, with the same load generator.
 - [runs/cost-of-the-new-path.md](runs/cost-of-the-new-path.md): The new path against release 5, at the full load.
 - [runs/check-of-exits-and-keys.md](runs/check-of-exits-and-keys.md): An independent check of withdrawals, open promises, the operator's key, and chains that join and leave.
 - [runs/review-of-judges-in-release-6.md](runs/review-of-judges-in-release-6.md): Which changed tests and judges had become looser,

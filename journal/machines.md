@@ -19,6 +19,8 @@ separate machines can answer these:
 3. **No: 71% are served.** Nothing breaks. The gap was 172 ms, and 337 ms in an earlier run.
 4. No receipt was lost and no promise broke, in three runs that each had both losses.
 
+![p99 against the offered rate, for release 3 and the floor](runs/rates-of-release-3.svg)
+
 ## The machines
 
 We borrowed five sets of virtual machines, each for 6 to 33 minutes. They have AMD EPYC cores, with AVX-512 wherever we

@@ -1087,5 +1087,6 @@ The command removes the last three from a bug that is no longer open.
 | 3181 | [Behind a leader that is outbid now and then, and stays, a flood is not shed](3181-outbid-leader-that-stays-sheds-nothing.md) | fixed |
 | 3182 | [A cut of the budget starves a leader whose round trip has just grown to 300 ms](3182-cut-starves-a-leader-that-has-just-become-distant.md) | open |
 | 3183 | [Near the capacity of a crowded host, the lead goes round for stalls that any leader has](3183-lead-goes-round-on-a-crowded-host.md) | open |
+| 3240 | [On slow links, the leader carries less than in release 5](3240-the-leaders-link-sets-a-lower-ceiling.md) | open |
 
 <!-- end of generated -->

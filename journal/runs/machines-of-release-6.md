@@ -45,3 +45,34 @@ Until then nothing was refused, and no promise broke. The lead moved once, off a
 
 So memory follows the rows, at 56 bytes each in a sequencer, and nothing else grew. By quarters of those 17 minutes, one generator's median p50 was 19, 20, 17 and 17 ms, and its median p99 52, 51, 47 and 43.
 Another's rose from 41 to 65 and from 119 to 192, on a host that withheld half of its cores.
+
+## The third set: a surge, and losses of power
+
+It had the first set's sizes, for 9 minutes. Its hosts were busier: they withheld 3 to 4 of the 8 cores of two sequencers. Every audit was clean, and no promise broke.
+
+| build | offered | served | p50, p99 of the receipts, ms |
+| --- | --- | --- | --- |
+| the floor | 100,000 | all | 137 to 156; 1,018 to 1,268, by generator |
+| the floor | 80,000 | all | 18 to 61; 713 to 1,706, by five of the generators |
+| `c439588b` | 100,000 | **40,000**, and 18,000 in the worst seconds | 231; 1,667 |
+| `3f65e979` | 40,000, before the surge | 97% | |
+| `3f65e979` | 150,000 for 15 s | **47,000** | |
+| `3f65e979` | 40,000, after it | 99.3% | |
+
+The leader was killed 10 s into the surge, which left a gap of 227 ms. From one second after the surge, at most 0.3% were refused in any second, and that went on to the end.
+**We serve about half of what the floor carries there**, where the goal is 90%. The leader sends 1.9 times the floor's bytes. We did not borrow machines for 300,000 a second,
+since more gateways cannot widen the leader's link.
+
+At 30,000 a second, on `3f65e979`, a third of the machines lost power for 6 s, later another third for 5 s, and then all 14. Each loss dropped all unsynced writes, the anchors' too.
+Each third had a sequencer, a member, and chains with a third of the legs. The requests that needed none of those chains were served throughout, which was half of all.
+After the loss of all, the gap was 5.6 s, of which 3 passed before the nodes were started. They needed no command. All 2.1 million promises were honored.
+
+## The answers
+
+1. The ceiling there is 40,000 to 56,000, against about 85,000 for release 5 and 100,000 for the floor. The leader's link sets it. At 100,000, p99 is 1.3 to 7 times the floor's, for the half that is served.
+2. Not answered. For 17 minutes at 40,000, only the rows of accounts grew.
+3. Not run. Of 150,000 a second, 31% were served.
+4. Yes, in one run.
+
+Followers could deliver the legs, which would take 31% of the bytes off the leader. They lack the gateways' hints, so chains would have to recover each sender in full, and a slow follower
+would delay its chains. We did not build that.
