@@ -1,6 +1,6 @@
 # A review of the tests that the work on scale and features changed
 
-An independent check read every change to an existing test, judge, limit, seed or workload since b0e5c356. It asked of each whether it is as
+An independent check read every change to an existing test, judge, limit, seed or workload from b0e5c356 to 67502b2a. It asked of each whether it is as
 strict as before, or follows from a decision. Four had become looser than their reasons allowed. No bug of the system was found behind them.
 
 ## Made stricter
@@ -14,7 +14,8 @@ strict as before, or follows from a decision. Four had become looser than their 
 
 **Does the judge of withdrawals hide ether that is made twice?** No. It takes whatever an account keeps from the escrow that it expects, and that
 must be right to the wei. So must the sum of all ether. It could only hide that the operator pays more than it must, up to the undone
-withdrawals. The judge of random recoveries checks that amount exactly.
+withdrawals. The judge of random recoveries checks that amount exactly. Seed 139, which needs the excuse, passes the stricter judge. So did all 55
+seeds of disasters up to 219. That run was ended there for lack of time, and the stricter judge was not tried on a mutation.
 
 ## As strict as before, or decided
 
@@ -32,6 +33,10 @@ withdrawals. The judge of random recoveries checks that amount exactly.
 | Pruned EVM blocks in the audit of a network's life | EVM chains now prune. They get the same excuse as others, and only beyond the retention. |
 | `eth_signTypedData` in the list of entrances | The command calls it, and no node serves it. |
 | A twin's wait for a page (a5c0447b) | See below. |
+| The gateway's test of promises has block 8, and two mocks of the SDK refuse single calls | Both depended on the machine's speed. Their assertions are the same. |
+| The model of overload counts bytes | A small call still counts as a unit, so the older cases are the same. |
+| A fault that meets a dying node | It is posted later, as to one that is down. |
+| `leave` from a backup | It is repeated only while settlement does not answer, and must then be refused. |
 
 ## What remains
 
