@@ -80,8 +80,8 @@ func (w *Withdrawal) UnmarshalJSON(text []byte) error {
 type Withdrawals struct {
 	// Available is the most that all accounts together can take off the chain.
 	Available *big.Int
-	// PerPeriod is nil unless the chain has a surety. The chain then gives up at most that in each look-back.
-	PerPeriod *big.Int
+	// Allowance is nil unless the chain has a surety. Any more than that waits until the operator renews the chain's cap.
+	Allowance *big.Int
 	// Withdrawals has those that wait, and the latest 16 others, each newest first.
 	Withdrawals []Withdrawal
 
@@ -102,7 +102,7 @@ func (c *Client) readWithdrawals(ctx context.Context, name string, account commo
 	}
 	var in struct {
 		Available   hexutil.Big
-		PerPeriod   *hexutil.Big
+		Allowance   *hexutil.Big
 		Withdrawals []Withdrawal
 		PrunedUpTo  hexutil.Uint64
 	}
@@ -115,7 +115,7 @@ func (c *Client) readWithdrawals(ctx context.Context, name string, account commo
 	for i := range in.Withdrawals {
 		in.Withdrawals[i].Chain, in.Withdrawals[i].Account = name, account
 	}
-	return Withdrawals{in.Available.ToInt(), in.PerPeriod.ToInt(), in.Withdrawals, promise.BlockNumber(in.PrunedUpTo)}, nil
+	return Withdrawals{in.Available.ToInt(), in.Allowance.ToInt(), in.Withdrawals, promise.BlockNumber(in.PrunedUpTo)}, nil
 }
 
 // Withdraw takes ether off a chain, to the key's balance in the ledger, from which Payout takes it to any chain. It returns once

@@ -146,6 +146,13 @@ groups:
           summary: "Open promises reserve so much of the escrow that new ones may be refused."
           runbook: docs/operating.md#collaterallow
 
+      - alert: KeelhaulWithdrawalsAtCap
+        expr: max(keelhaul_withdrawals_at_cap_ether and on (node) keelhaul_ready == 1) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Withdrawals of {{ $value }} ether wait until the operator renews a chain's cap."
+          runbook: docs/operating.md#withdrawalsatcap
+
       - alert: KeelhaulBudgetLow
         expr: |
           max by (chain) (keelhaul_sequencer_ordinary_budget_used_ratio and on (node) keelhaul_ready == 1) > 0.67

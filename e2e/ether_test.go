@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/hex"
 	"math/big"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -91,6 +92,23 @@ func TestAPublicNetworkNeitherMakesNorLosesEther(t *testing.T) {
 	fails(t, "this withdrawal was not made", withdraw("8", "--nonce", "0")...)
 	succeeds(t, withdraw("1", "--wait")...)
 	equal(t, "what Alice has withdrawn", new(big.Int).Sub(inLedger(alice.address), before).String(), ether(8).String())
+
+	// With a surety, no more than that leaves without the operator.
+	succeeds(t, n.Args("collateral deposit 2 --surety skerry --from ferrow --key", key)...)
+	succeeds(t, withdraw("5")...)
+	harness.Eventually(t, "status names the rest", func() error {
+		output, _ := exec.CommandContext(t.Context(), harness.Binary, n.Args("status")...).CombinedOutput()
+		return expect(strings.Contains(string(output), "withdrawals of 3 ether wait at the cap of skerry"), "%s", output)
+	})
+	shown := succeeds(t, n.Args("collateral allow-withdrawals 0 --from skerry")...)
+	check(t, expect(strings.Contains(shown, "3 ether wait at the cap, of the withdrawal"), "the command shows %s", shown))
+	equal(t, "what Alice has withdrawn up to the cap", new(big.Int).Sub(inLedger(alice.address), before).String(), ether(10).String())
+	succeeds(t, n.Args("collateral allow-withdrawals 4 --from skerry")...)
+	succeeds(t, withdraw("5", "--nonce", "2", "--wait")...)
+	harness.Eventually(t, "the new cap pays the rest", func() error {
+		withdrawn := new(big.Int).Sub(inLedger(alice.address), before)
+		return expect(withdrawn.Cmp(ether(13)) == 0, "Alice has withdrawn %v wei", withdrawn)
+	})
 }
 
 // Quay leaves after the last backup, and Alice pays a part of her balance there out to Ferrow. Then the record is lost. Ferrow's

@@ -28,12 +28,29 @@ So a withdrawal pays gas, needs one step, and works from any wallet. The book pa
    state keeps the legs of broken promises until their blocks are final.
 2. **The supply.** The ledger and the other chains are out of reach, whatever else fails. A chain that brings ether of its own adds none
    to its supply.
-3. **The surety, in each look-back.** The review wanted this only for EVM chains. But the book also takes a simulated chain's word for its
-   fees, so it holds for every chain with a surety. A cap for all time would end the chain's withdrawals for good.
+3. **A cap, which is at first the surety.** The review wanted this only for EVM chains. But the book also takes a simulated chain's word for its
+   fees, so it holds for every chain with a surety.
 
-What remains: whoever runs a chain can forge credits, and so take that chain's own supply from its users. With a surety that goes no faster
-than one surety in each look-back. A chain without one is the operator's own, and has no such cap, since a cap by the operator's collateral
+What remains: whoever runs a chain can forge credits, and so take that chain's own supply from its users. With a surety that is no more
+than one surety, and what the operator allows. A chain without one is the operator's own, and has no such cap, since a cap by the operator's collateral
 would lock users in just when that runs out. See bug 1563.
+
+## The cap
+
+The first cap was a surety in each look-back, because one for all time seemed to end a chain's withdrawals for good. That was a wrong guess: it let one
+forged withdrawal take a surety about 220 times a day, where release 5 let nothing out unsigned. [An independent check](runs/check-of-exits-and-keys.md) showed it.
+These were weighed by reasoning, and only the last was built.
+
+| cure | why not |
+| --- | --- |
+| The book refuses credits beyond what legs have debited. | It shields only idle balances, and each import takes the chain's table on trust anyway. |
+| Members execute each block. | Only that is whole, but settlement would run every chain's contracts. |
+| Payouts to a chain raise its cap. | The team could then take each user's payout. |
+| An address withdraws what was paid out to it, uncapped. | It would spare most honest users the operator. But it needs a sum for each address and chain, for good, in the cashbook and through recoveries. It is the next step. |
+| A pause stops waiting withdrawals. | A pause is in the sequencers' log, and not in the record. A cap of 0 does the same. |
+| **A cap for all time, which one operator transaction sets anew.** | Honest users need the operator once a surety's worth has left, unless it sets a larger cap ahead. |
+
+The transaction replaces what is left, and does not add to it, so it can also lower the cap. A recovery keeps the count, also of withdrawals that it undoes.
 
 ## In a recovery
 

@@ -25,6 +25,8 @@ type collateralCmd struct {
 	Refund       refundCmd         `cmd:"" help:"Move ether that a contract has paid to a deposit vault to its owner's balance in the ledger."`
 	AddSigner    addSignerCmd      `cmd:"" help:"Register a key that signs receipts."`
 	RetireSigner retireSignerCmd   `cmd:"" help:"Retire a key that no sequencer uses any more. The receipts that the key has signed stay valid."`
+
+	AllowWithdrawals allowWithdrawalsCmd `cmd:"" help:"Set how much more users can withdraw from a chain with a surety."`
 }
 
 type showCollateralCmd struct{ settlementFlags }
@@ -60,6 +62,21 @@ func (c *refundCmd) Run(ctx context.Context) error {
 	}
 	chain := &record.ChainTerms{Name: spelling(c.From, network.ChainNames())}
 	return c.send(ctx, &record.OperatorTx{Kind: record.Refund, Amount: c.Ether.wei, Signer: common.Address(c.To), Chain: chain})
+}
+
+type allowWithdrawalsCmd struct {
+	operatorTxFlags
+	Ether etherOrNone `arg:"" help:"The amount of ether, which replaces what is left of the chain's cap. 0 stops its withdrawals."`
+	From  string      `required:"" placeholder:"CHAIN" help:"The chain. Whoever runs it can take this much from its users."`
+}
+
+func (c *allowWithdrawalsCmd) Run(ctx context.Context) error {
+	network, err := c.load()
+	if err != nil {
+		return err
+	}
+	chain := &record.ChainTerms{Name: spelling(c.From, network.ChainNames())}
+	return c.send(ctx, &record.OperatorTx{Kind: record.AllowWithdrawals, Amount: c.Ether.wei, Chain: chain})
 }
 
 type addSignerCmd struct {
@@ -261,9 +278,9 @@ func (s *settlementClient) show(ctx context.Context) error {
 	printAmount("debt", &c.Debt)
 	printAmount("to pay out", &balance)
 	var chains []struct {
-		Name          string
-		Surety, Stray *hexutil.Big
-		Held          []struct {
+		Name                     string
+		Surety, Allowance, Stray *hexutil.Big
+		Held, AtCap              []struct {
 			TxHash   common.Hash
 			From     common.Address
 			Rest     hexutil.Big
@@ -276,6 +293,12 @@ func (s *settlementClient) show(ctx context.Context) error {
 	for _, chain := range chains {
 		if chain.Surety != nil {
 			printAmount("surety of "+chain.Name, chain.Surety)
+		}
+		if chain.Allowance != nil {
+			printAmount("  cap left", chain.Allowance)
+		}
+		for _, w := range chain.AtCap {
+			fmt.Printf("  %s ether wait at the cap, of the withdrawal %s of %s\n", inEther(w.Rest.ToInt()), w.TxHash, w.From)
 		}
 		if chain.Stray != nil {
 			printAmount("to refund on "+chain.Name, chain.Stray)

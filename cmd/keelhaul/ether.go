@@ -25,6 +25,16 @@ func (a *etherAmount) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// An etherOrNone is an etherAmount that may be 0.
+type etherOrNone struct{ etherAmount }
+
+func (a *etherOrNone) UnmarshalText(text []byte) error {
+	if amount, ok := new(big.Rat).SetString(string(text)); ok && amount.Sign() == 0 {
+		return nil
+	}
+	return a.etherAmount.UnmarshalText(text)
+}
+
 // A gweiAmount is a flag that is written in gwei and stored in wei.
 type gweiAmount struct{ wei uint64 }
 

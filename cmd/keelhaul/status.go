@@ -15,7 +15,7 @@ type statusCmd struct {
 	Wait time.Duration `placeholder:"TIME" help:"Wait up to this long, such as 2m, until the network has no problem."`
 	JSON bool          `help:"Print the status as JSON."`
 
-	IgnoreCollateral bool `help:"Do not wait or fail for a debt, a slashed bond or a lack of collateral."`
+	IgnoreCollateral bool `help:"Do not wait or fail for a debt, a slashed bond, a lack of collateral, or withdrawals at a cap."`
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {

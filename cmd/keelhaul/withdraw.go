@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"os"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -39,8 +40,11 @@ func (c *userWithdrawCmd) Run(ctx context.Context) error {
 	if !c.JSON {
 		fmt.Printf("The withdrawal of %s ether from %s has nonce %d, and is the transaction %s.\n", inEther(w.Amount), chain, w.Nonce, w.TxHash)
 	}
-	if bounds, err := gateways.Withdrawals(ctx, chain, w.Account); err == nil && bounds.PerPeriod != nil && w.Amount.Cmp(bounds.PerPeriod) > 0 {
-		fmt.Fprintf(os.Stderr, "%s gives up at most its surety, %s ether, in each look-back, so this comes in parts.\n", chain, inEther(bounds.PerPeriod))
+	if w.Status != client.WithdrawalCredited {
+		rest := new(big.Int).Sub(w.Amount, w.Credited)
+		if bounds, err := gateways.Withdrawals(ctx, chain, w.Account); err == nil && bounds.Allowance != nil && rest.Cmp(bounds.Allowance) > 0 {
+			fmt.Fprintf(os.Stderr, "%s ether are left of the cap of %s. Any more waits until the operator renews that.\n", inEther(bounds.Allowance), chain)
+		}
 	}
 	if c.Wait || w.Status == client.WithdrawalHeld {
 		if w, err = gateways.WaitForWithdrawal(ctx, w); errors.Is(err, client.ErrNonceTooLow) {

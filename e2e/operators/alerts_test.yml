@@ -96,3 +96,18 @@ tests:
             exp_annotations:
               summary: A block of quick has waited 22 settlement blocks to become final.
               runbook: docs/operating.md#finalitybehind
+
+  - name: withdrawals that wait at a cap are reported
+    interval: 1m
+    input_series:
+      - {series: 'keelhaul_ready{node="oracle-1"}', values: 1 1 1}
+      - {series: 'keelhaul_withdrawals_at_cap_ether{node="oracle-1"}', values: 0 0 3}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: KeelhaulWithdrawalsAtCap}
+      - eval_time: 2m
+        alertname: KeelhaulWithdrawalsAtCap
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Withdrawals of 3 ether wait until the operator renews a chain's cap.
+              runbook: docs/operating.md#withdrawalsatcap

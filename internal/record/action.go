@@ -47,7 +47,7 @@ type Action struct {
 // NeedsRelease6 reports whether the action has a part that earlier releases cannot decode, and so skip.
 func (a *Action) NeedsRelease6() bool {
 	if tx := a.OperatorTx; tx != nil {
-		return tx.IsOrder() || tx.KeyChange != 0 || len(tx.Accepted) > 0 || tx.Kind == SetOperator
+		return tx.IsOrder() || tx.KeyChange != 0 || len(tx.Accepted) > 0 || tx.Kind == SetOperator || tx.Kind == AllowWithdrawals
 	}
 	return a.Excerpts != nil || (a.Split != nil && a.Split.Replacement != nil)
 }
@@ -116,6 +116,8 @@ const (
 	Refund
 	// SetOperator takes the new operator as the Signer, and Accepted.
 	SetOperator
+	// AllowWithdrawals takes an amount, which may be zero, and ChainTerms with only a name. See transit.Chain.Allow.
+	AllowWithdrawals
 )
 
 // IsDeposit reports whether operator transactions of a kind bring ether into the ledger.

@@ -13,7 +13,7 @@ var actions = map[OperatorTxKind]string{
 	DepositEscrow: "deposit to the escrow", DepositBond: "deposit to the bond", Withdraw: "withdraw collateral",
 	AddSigner: "add signer", RetireSigner: "retire signer", StartRelease: "start release",
 	AddChain: "add chain", SetChain: "set chain", RemoveChain: "remove chain", DepositSurety: "deposit to a surety",
-	ReturnBalances: "return balances", Refund: "refund", SetOperator: "set operator",
+	ReturnBalances: "return balances", Refund: "refund", SetOperator: "set operator", AllowWithdrawals: "allow withdrawals",
 }
 
 // StolenSigner is the Amount of a RetireSigner whose key must stop binding as soon as it can.

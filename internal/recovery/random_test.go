@@ -338,6 +338,9 @@ func (w *wreck) continueFrom(p *Plan, booked *moment) {
 			}
 		}
 		w.judgeWithdrawals(before, after, head, undone)
+		if was, is := &before.Book.Withdrawals, &after.Book.Withdrawals; is.Given.Lt(&was.Given) || is.Cap != was.Cap || is.IsCapSet != was.IsCapSet {
+			w.t.Fatalf("the recovery has renewed the cap of chain %d", chain)
+		}
 		if chain == evmChain { // Alice keeps a refund whose stray ether she has on the chain again.
 			inVault, _ := uncredited(before, final)
 			refunded := strayOf(final) + inVault.sum() - weiOf(before.Stray) - weiOf(before.Book.Withdrawals.WaitingSum())

@@ -315,6 +315,10 @@ func (e *economy) operatorTx() *record.OperatorTx {
 		}
 		terms.Name = e.Config.Chains[evmChain].Name
 		return &record.OperatorTx{Kind: record.Refund, Chain: terms, Signer: alice, Amount: e.Transit.Chains[evmChain].Stray}
+	case x >= 26:
+		terms.Name = e.Config.Chains[teamChain].Name
+		_, waiting := e.Transit.Chains[teamChain].AtCap()
+		return &record.OperatorTx{Kind: record.AllowWithdrawals, Chain: terms, Amount: uint256.Int{uint64(e.upTo(1 + 2*weiOf(waiting)))}}
 	case x < 20:
 		tx, key := &record.OperatorTx{Kind: record.OperatorTxKind(e.IntN(2))}, rulestest.OperatorKey
 		if chain != teamChain && e.oneIn(2) {

@@ -4,7 +4,7 @@
 - **Found by:** an independent check, by reading
 - **Kind:** attack
 - **Known issue:** An EVM chain's credits, and any chain's fees, are taken on trust. So whoever runs a chain can withdraw its users' ether: with a
-  surety, at most that much in each look-back.
+  surety, at most that much in all, and what the operator allows beyond it.
 - **How it showed:** A false credit gets promises for legs that cannot pay. Slow contracts can also close the chain to
   others.
 - **Cause:** Only the chain runs contracts.
@@ -13,12 +13,9 @@
   run each block themselves. A price for gas that is not final was not tried.
   [An attempt](../plausible-credits.patch) dropped the credits of empty blocks, and those beyond the chain's supply. This bug's
   test then held, but beside one transfer of 0 wei a false credit of the whole supply still reached the sequencers.
-  **Users of such a chain are less safe than under release 5**, where no ether left it without the operator's signature. One forged withdrawal of
-  the whole supply now takes a surety in each look-back, by default about 220 times a day. No pause stops it once it waits, nothing alerts the
-  operator, and the surety goes back to its payer at the removal. On a network of real processes, an account of a chain that had brought its own
-  ether took all 5 ether of another's payout in two periods, against a surety of 3. Three cures were weighed, and none was built:
-  - The book could refuse credits beyond what legs have debited. That shields only idle balances, not contracts or ether on its way, and each
-    import takes the chain's table on trust anyway.
-  - A cap for all time, which the operator raises, restores release 5's bound but for one surety. Users then need the operator again.
-  - Members could execute each block. Only that is whole, and it makes settlement run every chain's contracts.
-- **Test:** `TestAnEVMBlockWithoutTransactionsCreditsNobody` is expected to fail.
+  **The loss is capped.** Release 6's first cap was a surety in each look-back, about 220 times a day, with no alert. On a network of real processes, an
+  account of a chain that had brought its own ether took all 5 ether of another's payout in two periods, against a surety of 3. The cap now holds for all
+  time, and only the operator's signature renews it, so users are as safe as under release 5 but for one surety. That surety still goes back to its payer
+  at the removal. [The journal](../withdrawals.md#the-cap) has the options.
+- **Test:** `TestAnEVMBlockWithoutTransactionsCreditsNobody` is expected to fail. `TestAChainGivesUpNoMoreThanItsSuretyWithoutTheOperator`
+  and `TestTheOperatorsCapReplacesWhatIsLeft` check the cap.

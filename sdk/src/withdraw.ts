@@ -48,8 +48,8 @@ export type Withdrawal = {
 export type Withdrawals = {
   /** The most that all accounts together can take off the chain. */
   available: bigint
-  /** Is absent unless the chain has a surety. The chain then gives up at most that in each look-back. */
-  perPeriod?: bigint
+  /** Is absent unless the chain has a surety. Any more than that waits until the operator renews the chain's cap. */
+  allowance?: bigint
   /** Those that wait, and the latest 16 others, each newest first. */
   withdrawals: Withdrawal[]
   /** The last block whose withdrawals the record may no longer list. */
@@ -75,7 +75,7 @@ export class Withdrawer {
     if (chainId === undefined) throw new KeelhaulError('unknown_chain', `unknown_chain: the network has no chain ${chain}`)
     const parse = (all: Wire<Omit<Withdrawals, 'withdrawals'>> & { withdrawals: (Wire<Withdrawal> & { blockNumber: Hex })[] }) => ({
       available: BigInt(all.available),
-      ...(all.perPeriod ? { perPeriod: BigInt(all.perPeriod) } : {}),
+      ...(all.allowance ? { allowance: BigInt(all.allowance) } : {}),
       prunedUpTo: BigInt(all.prunedUpTo),
       withdrawals: all.withdrawals.map(({ txHash, status, ...w }) => {
         const amounts = { amount: BigInt(w.amount), credited: BigInt(w.credited) }

@@ -51,6 +51,9 @@ func TestProblems(t *testing.T) {
 		"penalties of 2 ether are owed and cannot be paid": func(s []*nodeStatus) {
 			s[oracle].Ether.Debt = 2
 		},
+		"withdrawals of 2 ether wait at the cap of quay; keelhaul collateral show lists them": func(s []*nodeStatus) {
+			s[oracle].EtherAtCap = map[string]float64{"quay": 2}
+		},
 		"second cannot lead until settlement confirms its signing key": func(s []*nodeStatus) {
 			s[second].Registered = false
 		},

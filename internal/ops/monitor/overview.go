@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -36,7 +37,7 @@ type Overview struct {
 	Verdicts *VerdictTotals `json:"game"`
 	Nodes    []Node         `json:"nodes"`
 
-	// collateralProblems counts the Problems that only a deposit mends.
+	// collateralProblems counts the Problems that only a keelhaul collateral command mends.
 	collateralProblems int
 	// quoted has, by the index of each problem that is in a node's own words, the names of the nodes that have it.
 	quoted map[int]string
@@ -108,6 +109,8 @@ type VerdictTotals struct {
 	Broken          uint64 `json:"broken"`
 	Pending         uint64 `json:"pending"`
 	Ether           Ether  `json:"ether"`
+	// EtherAtCap sums, by chain, the withdrawals that wait for the operator.
+	EtherAtCap map[string]float64 `json:"etherAtCap,omitempty"`
 }
 
 // Ether holds amounts in ether, rounded to a float's precision. keelhaul_collateral returns the exact amounts.
@@ -223,7 +226,7 @@ func (o *Overview) report(format string, args ...any) {
 	o.Problems = append(o.Problems, fmt.Sprintf(format, args...))
 }
 
-// reportCollateral adds a problem that only a deposit mends.
+// reportCollateral adds a problem that only a keelhaul collateral command mends.
 func (o *Overview) reportCollateral(format string, args ...any) {
 	o.report(format, args...)
 	o.collateralProblems++
@@ -280,7 +283,7 @@ func (o *Overview) readVerdicts(statuses []*nodeStatus) {
 	}
 }
 
-// checkCollateral reports debts, and a bond that has fallen below fullBond, which is in ether.
+// checkCollateral reports debts, withdrawals that wait at a cap, and a bond that has fallen below fullBond, which is in ether.
 func (o *Overview) checkCollateral(fullBond float64) {
 	if o.Verdicts == nil {
 		return
@@ -288,6 +291,10 @@ func (o *Overview) checkCollateral(fullBond float64) {
 	ether := o.Verdicts.Ether
 	if ether.Debt > 0 {
 		o.reportCollateral("penalties of %g ether are owed and cannot be paid", ether.Debt)
+	}
+	for _, chain := range slices.Sorted(maps.Keys(o.Verdicts.EtherAtCap)) {
+		o.reportCollateral("withdrawals of %s ether wait at the cap of %s; keelhaul collateral show lists them",
+			formatEther(o.Verdicts.EtherAtCap[chain]), chain)
 	}
 	if ether.Bond < fullBond {
 		o.reportCollateral("the bond has lost %s ether", formatEther(fullBond-ether.Bond))

@@ -23,6 +23,9 @@ func (q *Service) Status() map[string]any {
 		},
 	}
 	status["releaseInForce"] = head.SettlementStatus.Release
+	if len(head.EtherAtCap) > 0 {
+		status["etherAtCap"] = head.EtherAtCap
+	}
 	if head.UnaccountedWei.Sign() != 0 {
 		status["problem"] = "the sum of all ether has changed by " + head.UnaccountedWei.String() +
 			" wei, which no rule explains; see EtherUnaccounted in docs/operating.md"
@@ -70,5 +73,11 @@ func (q *Service) RegisterMetrics(metrics promauto.Factory) {
 	gauge("paid_ether", "Penalties paid at verdicts since the genesis.", func(h *Head) float64 { return ether(h.Paid) })
 	gauge("unaccounted_wei", "By how much the sum of all ether has changed without a cause, since the node started.",
 		func(h *Head) float64 { wei, _ := h.UnaccountedWei.Float64(); return wei })
+	gauge("withdrawals_at_cap_ether", "Users' withdrawals that wait until the operator renews their chains' caps.", func(h *Head) (sum float64) {
+		for _, waiting := range h.EtherAtCap {
+			sum += waiting
+		}
+		return sum
+	})
 	gauge("debt_ether", "Penalties that could not be paid.", func(h *Head) float64 { return ether(h.Collateral.Debt) })
 }

@@ -52,7 +52,7 @@ func (q *Service) getWithdrawals(ctx context.Context, p jsonrpc.Params) (any, er
 			"finalBlock": quantity(s.Chains[chain].Final.Header.Number), "settlementBlock": quantity(s.Height),
 		}
 		if c.Surety != nil {
-			result["perPeriod"], result["leftInPeriod"] = wei(c.Surety.Amount), wei(c.Allowance(s.Height+1))
+			result["allowance"] = wei(c.Allowance())
 		}
 		return result, nil
 	})
@@ -84,4 +84,12 @@ func describeHeld(c *transit.Chain) []object {
 		}
 	}
 	return held
+}
+
+// describeAtCap returns the withdrawals that a new cap would pay, so that the operator can check them first.
+func describeAtCap(c *transit.Chain) []object {
+	waiting, _ := c.AtCap()
+	return mapSlice(waiting, func(w *transit.Withdrawal) object {
+		return object{"txHash": w.TxHash, "from": w.From, "rest": wei(w.Rest())}
+	})
 }

@@ -189,6 +189,8 @@ func (s *State) checkOperatorTx(tx *record.OperatorTx) (done bool, err error) {
 		err = s.checkReturn(tx)
 	case tx.Kind == record.Refund:
 		err = s.checkRefund(tx)
+	case tx.Kind == record.AllowWithdrawals:
+		err = s.checkAllowance(tx)
 	case tx.Kind == record.DepositSurety:
 		err = s.checkSurety(tx)
 	case tx.Kind.ConcernsChain() || tx.Chain != nil:
@@ -319,6 +321,8 @@ func (a *blockApplier) applyOperatorTx(tx *record.OperatorTx) {
 		a.OperatorTxs[tx.Nonce].Balances = "" // The state keeps each operator transaction for ever.
 	case record.Refund:
 		a.Transit.Chains[a.genesis.ChainByName(tx.Chain.Name)].Refund(a.Ledger, tx.Signer, tx.Amount)
+	case record.AllowWithdrawals:
+		a.Transit.Chains[a.genesis.ChainByName(tx.Chain.Name)].Allow(tx.Amount)
 	case record.StartRelease:
 		a.startTransit(a.block.TimeMs + transit.NoticeMs)
 	case record.Withdraw:

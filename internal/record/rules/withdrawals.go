@@ -10,7 +10,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/ledger"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -113,6 +115,31 @@ func (a *blockApplier) noteOverdue(p *promise.Promise) {
 // creditWithdrawals is the part of step 4 that moves the withdrawals to the ledger.
 func (a *blockApplier) creditWithdrawals() {
 	if a.Release() >= genesis.Release6 {
-		a.Transit.PayWithdrawals(a.genesis, a.Ledger, a.Height, a.lookback)
+		a.Transit.PayWithdrawals(a.genesis, a.Ledger)
 	}
+}
+
+// checkAllowance returns a refusal unless an operator transaction can set the cap on a chain's withdrawals.
+func (s *State) checkAllowance(tx *record.OperatorTx) error {
+	if s.Release() < genesis.Release6 || tx.Chain == nil || tx.Amount.Gt(&ledger.MaxAmount) {
+		return refusal.Malformed.Saying("a cap on withdrawals needs release 6, names a chain, and is below 2^128 wei")
+	}
+	switch chain := s.genesis.ChainByName(tx.Chain.Name); {
+	case chain < 0 || s.genesis.Chains[chain].HasLeft():
+		return refusal.Malformed.Saying("the network has no chain %s", tx.Chain.Name)
+	case s.Transit.Chains[chain].Surety == nil:
+		return refusal.Malformed.Saying("%s has no surety, and so no cap on its withdrawals", tx.Chain.Name)
+	}
+	return nil
+}
+
+// EtherAtCap returns, for each chain that has any, the sum of the withdrawals that wait for the operator. It serves only for reports.
+func (s *State) EtherAtCap() map[string]float64 {
+	sums := map[string]float64{}
+	for chain := 0; s.Transit != nil && chain < len(s.Transit.Chains); chain++ {
+		if _, sum := s.Transit.Chains[chain].AtCap(); !sum.IsZero() {
+			sums[s.genesis.Chains[chain].Name] = genesis.InEther(sum)
+		}
+	}
+	return sums
 }

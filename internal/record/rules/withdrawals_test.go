@@ -9,8 +9,10 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
@@ -114,8 +116,15 @@ func TestAHostileChainWithdrawsNoMoreThanItsSupply(t *testing.T) {
 	}
 }
 
+// allowance returns the operator's order that a chain may give up an amount.
+func allowance(t *testing.T, g *rulestest.Game, chain string, amount uint64) *record.Action {
+	tx := &record.OperatorTx{Kind: record.AllowWithdrawals, Nonce: g.Nonce(), Amount: uint256.Int{amount}, Chain: &record.ChainTerms{Name: chain}}
+	rulestest.Must(t, tx.Sign(g.Genesis, rulestest.OperatorKey))
+	return &record.Action{OperatorTx: tx}
+}
+
 // Guarantees: G51, G52.
-func TestAChainGivesUpNoMoreThanItsSuretyInAPeriod(t *testing.T) {
+func TestAChainGivesUpNoMoreThanItsSuretyWithoutTheOperator(t *testing.T) {
 	g := publicGame(t)
 	g.Transit.Chains[ferrow].Surety = &transit.Surety{Guarantor: rulestest.Alice, Amount: uint256.Int{100}}
 	wantWithdrawn(t, g, 0, 0, 0)
@@ -124,9 +133,16 @@ func TestAChainGivesUpNoMoreThanItsSuretyInAPeriod(t *testing.T) {
 	if waiting := g.Transit.Chains[ferrow].Book.Withdrawals.Waiting; len(waiting) != 1 || waiting[0].Nonce != 0 {
 		t.Fatalf("the large withdrawal holds the small one up: %+v", waiting)
 	}
-	g.EndBlocksUntil(g.Height + rules.LookbackBlocks(g.Config) - 1)
+	g.EndBlocksUntil(g.Height + 3*rules.LookbackBlocks(g.Config))
 	wantWithdrawn(t, g, 100, 180, 0)
-	g.EndBlock()
+	if atCap := g.EtherAtCap(); len(atCap) != 1 || atCap["ferrow"] != genesis.InEther(uint256.Int{180}) {
+		t.Fatalf("the operator is told that %v ether wait", atCap)
+	}
+
+	renewal := allowance(t, g, "ferrow", 100)
+	g.EndBlock(renewal)
+	g.EndBlock(renewal) // Anybody can send it again.
+	g.EndBlocksUntil(g.Height + rules.LookbackBlocks(g.Config))
 	wantWithdrawn(t, g, 200, 80, 0)
 
 	// The operator closes the chain, and then decides on the rest.
@@ -136,6 +152,25 @@ func TestAChainGivesUpNoMoreThanItsSuretyInAPeriod(t *testing.T) {
 	g.Body.Actions = append(g.Body.Actions, record.Complete(g.Height))
 	g.EndBlock()
 	wantWithdrawn(t, g, 200, 0, 80)
+}
+
+// Guarantees: G51.
+func TestTheOperatorsCapReplacesWhatIsLeft(t *testing.T) {
+	g := publicGame(t)
+	g.Transit.Chains[ferrow].Surety = &transit.Surety{Guarantor: rulestest.Alice, Amount: uint256.Int{100}}
+	wantWithdrawn(t, g, 0, 0, 0)
+	for _, chain := range []string{"quay", "unknown"} { // Quay has no surety.
+		wantCheck(g, allowance(t, g, chain, 5), false, refusal.Malformed)
+	}
+	g.EndBlock(allowance(t, g, "ferrow", 300))
+	withdraw(g, withdrawalOf(g, ferrow, 0, 150))
+	wantWithdrawn(t, g, 150, 0, 0)
+	g.EndBlock(allowance(t, g, "ferrow", 0))
+	withdraw(g, withdrawalOf(g, ferrow, 1, 10))
+	wantWithdrawn(t, g, 150, 10, 0)
+	if _, err := g.AdoptCashbook(g.Pages); err != nil || new(g.Transit.Chains[ferrow].Allowance()).Sign() != 0 {
+		t.Errorf("the cashbook's pages renew the cap: %v", err)
+	}
 }
 
 func TestTheWithdrawalsThatAreKeptHaveABound(t *testing.T) {

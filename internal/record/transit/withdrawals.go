@@ -16,7 +16,7 @@ import (
 
 // A user takes ether off a chain by a transfer to the deposit vault, which needs no announcement. A chain could invent one, so
 // three bounds hold. The sequencers must have promised it. It comes out of the chain's supply, and so never out of the ledger or
-// another chain. And a chain with a surety gives up no more than that in each period, since its credits are taken on trust.
+// another chain. And a chain with a surety, whose credits are taken on trust, has a cap that only the operator renews.
 
 const (
 	// maxWaiting is how many withdrawals of one chain can wait.
@@ -43,16 +43,16 @@ func (w *Withdrawal) Rest() uint256.Int { return excess(w.Amount, w.Credited) }
 
 // Withdrawals are those from one chain.
 type Withdrawals struct {
-	// Waiting has those that lack a promise, or room in the chain's supply or its surety, oldest first.
+	// Waiting has those that lack a promise, or room in the chain's supply or under its cap, oldest first.
 	Waiting []Withdrawal
 	// Logs have the latest others. Logs[Current] grows, and when it is full the other begins anew. ForgottenUpTo is the highest
 	// block of a withdrawal that was dropped then.
 	Logs          [2][]Withdrawal
 	Current       uint8
 	ForgottenUpTo promise.BlockNumber
-	// InPeriod is what a chain with a surety has given up in the period that ends before the settlement block PeriodEnd.
-	InPeriod  uint256.Int
-	PeriodEnd uint64
+	// Given is what a chain with a surety has given up since the operator last set Cap. Until IsCapSet, the surety is the cap.
+	Given, Cap uint256.Int
+	IsCapSet   bool
 	// Carried has the hashes of the withdrawals that a predecessor has promised, and that the chain has yet to seal.
 	Carried []common.Hash
 }
@@ -86,27 +86,47 @@ func (ws *Withdrawals) Add(w Withdrawal) {
 	ws.Waiting = append(ws.Waiting, w)
 }
 
-// Withdrawable returns the most that a chain's withdrawals can bring to the ledger, be that now or in later periods.
+// Withdrawable returns the most that a chain's withdrawals can bring to the ledger, be that now or under a later cap.
 func (t *Transit) Withdrawable(g *genesis.Genesis, chain int) uint256.Int {
 	c := t.Chains[chain]
 	return excess(excess(t.Unreturned(g, chain), c.Book.Withdrawals.WaitingSum()), c.Stray)
 }
 
-// Allowance returns how much a chain's surety lets it give up in a settlement block.
-func (c *Chain) Allowance(height uint64) uint256.Int {
+// Allowance returns how much more a chain's cap lets it give up.
+func (c *Chain) Allowance() uint256.Int {
 	switch ws := &c.Book.Withdrawals; {
 	case c.Surety == nil:
 		return ledger.MaxAmount
-	case height >= ws.PeriodEnd:
-		return c.Surety.Amount
+	case ws.IsCapSet:
+		return excess(ws.Cap, ws.Given)
 	default:
-		return excess(c.Surety.Amount, ws.InPeriod)
+		return excess(c.Surety.Amount, ws.Given)
 	}
 }
 
+// Allow makes an amount the Allowance of a chain with a surety.
+func (c *Chain) Allow(amount uint256.Int) {
+	ws := &c.Book.Withdrawals
+	ws.Given, ws.Cap, ws.IsCapSet = uint256.Int{}, amount, true
+}
+
+// AtCap returns the promised withdrawals that wait for the operator, because the chain's cap is used up, and the sum of their rests.
+func (c *Chain) AtCap() (waiting []Withdrawal, sum uint256.Int) {
+	if c.Book == nil || new(c.Allowance()).Sign() > 0 {
+		return nil, sum
+	}
+	for _, w := range c.Book.Withdrawals.Waiting {
+		if w.PromiseBy == 0 {
+			waiting = append(waiting, w)
+			sum.Add(&sum, new(w.Rest()))
+		}
+	}
+	return waiting, sum
+}
+
 // PayWithdrawals credits the promised withdrawals as far as their bounds allow. The smallest come first, so that a large one holds
-// up no other. period is in settlement blocks.
-func (t *Transit) PayWithdrawals(g *genesis.Genesis, l *ledger.Ledger, height, period uint64) {
+// up no other.
+func (t *Transit) PayWithdrawals(g *genesis.Genesis, l *ledger.Ledger) {
 	for chain, c := range t.Chains {
 		ws := &c.Book.Withdrawals
 		var promised []*Withdrawal
@@ -117,7 +137,7 @@ func (t *Transit) PayWithdrawals(g *genesis.Genesis, l *ledger.Ledger, height, p
 		}
 		slices.SortStableFunc(promised, func(a, b *Withdrawal) int { return new(a.Rest()).Cmp(new(b.Rest())) })
 		for _, w := range promised {
-			part := least(w.Rest(), least(t.Unreturned(g, chain), c.Allowance(height)))
+			part := least(w.Rest(), least(t.Unreturned(g, chain), c.Allowance()))
 			if part.IsZero() {
 				break
 			}
@@ -125,10 +145,7 @@ func (t *Transit) PayWithdrawals(g *genesis.Genesis, l *ledger.Ledger, height, p
 			c.Deposited.Add(&c.Deposited, &part)
 			l.Return(w.From, part)
 			if c.Surety != nil {
-				if height >= ws.PeriodEnd {
-					ws.InPeriod, ws.PeriodEnd = uint256.Int{}, height+period
-				}
-				ws.InPeriod.Add(&ws.InPeriod, &part)
+				ws.Given.Add(&ws.Given, &part)
 			}
 		}
 	}
@@ -167,7 +184,7 @@ func (c *Chain) endWaits(height uint64, isLeaving bool) {
 }
 
 // continueWithdrawals makes a chain's withdrawals agree with its surviving blocks, and returns as deposits what the undone ones
-// had brought to the ledger. The record may have lost the others' promises, so it asks for none.
+// had brought to the ledger. The record may have lost the others' promises, so it asks for none. It renews no cap.
 func (c *Chain) continueWithdrawals(s *Survivor) (undone []Deposit) {
 	ws := &c.Book.Withdrawals
 	unknown := map[common.Hash]Deposit{}
@@ -200,7 +217,7 @@ func (c *Chain) continueWithdrawals(s *Survivor) (undone []Deposit) {
 			ws.Waiting = append(ws.Waiting, Withdrawal{TxHash: d.TxHash, From: d.From, Nonce: d.Nonce, Block: d.Block, Amount: d.Amount})
 		}
 	}
-	ws.ForgottenUpTo, ws.PeriodEnd, ws.Carried = min(ws.ForgottenUpTo, s.Head.Number), 0, nil
+	ws.ForgottenUpTo, ws.Carried = min(ws.ForgottenUpTo, s.Head.Number), nil
 	for _, d := range s.CarriedWithdrawals {
 		ws.Carried = append(ws.Carried, d.TxHash)
 	}
