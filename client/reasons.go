@@ -22,8 +22,8 @@ const (
 	ErrClaimExpired Reason = "claim_expired"
 	// The two receipts do not give one position or one sequence number to different promises.
 	ErrNoConflict Reason = "no_conflict"
-	// The call needs an EVM, such as to create a contract, pays the deposit vault unannounced, or pays an address that
-	// nobody has.
+	// The call needs an EVM, such as to create a contract, has a sender with code, pays the deposit vault unannounced,
+	// or pays an address that nobody has.
 	ErrUnsupported Reason = "unsupported"
 	// The nonce is spent or promised, or an earlier leg of the request has it. A nonce that a final block has used
 	// gets this reason even if others apply, such as chain_lagging. The error has data.chainId and, unless the nodes

@@ -22,8 +22,17 @@ always needs a surety, which repays what no other has. The book sells no more pe
 **A million accounts**, and 200,000 slots, once, on a machine with a load of over 100 on 32 cores. Geth's dump had 345 MB, and the copy 55 MB. `add-chain` took 62 s and 1 GB until the chain
 gave promises. An engine on an empty disk was back after 14 s, and `leave` took 15 s.
 
-**Not guarded.** If the dump has code at an address whose key is known, and that address is later paid, the book would promise a leg that Ethereum rejects. That stops
-the chain itself, and only a genesis can make such an account.
+**Code with a known key.** At first the table left contracts out, so once such an account was paid, the book promised a leg that Ethereum rejects
+([3123](bugs/3123-brought-code-with-a-key-stops-its-chain.md)). Nobody can tell which address has a key, so the import cannot refuse it.
+
+| option | verdict |
+| --- | --- |
+| The engine skips Ethereum's check | Stock geth would reject the block, and the code could spend promised ether. |
+| A list of contracts beside the table | It needs a way of its own into every checkpoint, import and successor. |
+| The highest nonce in the table, seen by all | The book would say `nonce_too_low`, which tells a client that it may have paid. |
+| That nonce in the stored state alone, read as `BroughtCode` | Chosen. Digests and copies carry it with no new format. Each brought contract takes a row, and counts towards the limit on accounts. |
+
+The import refuses what else could make a block fail. We found those by reading, and ran none of them on an engine.
 
 ## Leaving
 

@@ -23,6 +23,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/internal/testing/gethtest"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // dumpOfStockGeth returns the file that stock geth prints for a chain with these accounts, and its state root.
@@ -44,10 +45,11 @@ func dumpOfStockGeth(t *testing.T, alloc types.GenesisAlloc) (path string, root 
 func TestAChainJoinsAndLeavesWithItsState(t *testing.T) {
 	t.Parallel()
 	harness.LinkGeth(t, harness.Binary)
-	banker, team := newPerson("banker"), newPerson("team")
+	banker, team, coded := newPerson("banker"), newPerson("team"), newPerson("coded")
 	n := &tally{t: t, chain: "skerry", user: newPerson("user"), contract: common.Address{0xc0}, calls: 41}
 	dump, root := dumpOfStockGeth(t, types.GenesisAlloc{
 		n.user.address: {Nonce: 7, Balance: genesis.Ether(1e6).ToBig()},
+		coded.address:  {Balance: common.Big1, Code: []byte{0}},
 		n.contract:     {Nonce: 1, Balance: common.Big1, Code: common.FromHex("5f546001015f55"), Storage: map[common.Hash]common.Hash{{}: {31: 41}}},
 	})
 	n.Network = harness.Start(t, devnet.Options{Gateways: 1, Genesis: func(g *genesis.Genesis) {
@@ -62,6 +64,7 @@ func TestAChainJoinsAndLeavesWithItsState(t *testing.T) {
 	n.keelhaul("", append(add, "--import", dump, "--state-root", root.Hex())...)
 	n.keelhaul("", "collateral", "deposit", "3", "--key", banker.hex, "--from", "tallis", "--surety", "skerry")
 	n.count(func() {})
+	n.payAndRefuse(coded)
 	must(t, errors.Join(n.Stop(), os.RemoveAll(devnet.DataDir(n.Dir, "skerry")), os.RemoveAll(devnet.DataDir(n.Dir, devnet.EngineName("skerry")))))
 	must(t, os.RemoveAll(n.Config.ImportDir("skerry"))) // The members have a later state.
 	n.resume()
@@ -73,7 +76,7 @@ func TestAChainJoinsAndLeavesWithItsState(t *testing.T) {
 		err := errors.Join(jsonrpc.Call(t.Context(), url, &teams, "eth_getBalance", team.address, "latest"),
 			jsonrpc.Call(t.Context(), url, &operators, "eth_getBalance", n.Config.Genesis.Operator, "latest"),
 			jsonrpc.Call(t.Context(), url, &nonce, "eth_getTransactionCount", n.user.address, "latest"))
-		if err == nil && (teams == 0 || operators > 0 || nonce != 9) {
+		if err == nil && (teams == 0 || operators > 0 || nonce != 10) {
 			err = fmt.Errorf("the team has %d wei, the operator %d, and the user the nonce %d", teams, operators, nonce)
 		}
 		return err
@@ -97,6 +100,7 @@ func TestAChainJoinsAndLeavesWithItsState(t *testing.T) {
 
 	n.recoverFromBackup()
 	n.count(func() {})
+	n.refuse(coded)
 	n.keelhaul("--abandon-contracts", "admin", "remove-chain", "skerry")
 	n.keelhaul("", "admin", "remove-chain", "skerry", "--keeps-state")
 	c, err := client.Dial(t.Context(), n.Gateway(0))
@@ -111,6 +115,37 @@ func TestAChainJoinsAndLeavesWithItsState(t *testing.T) {
 		})
 	}
 	n.leave(devnet.DataDir(n.Dir, "skerry"))
+}
+
+// payAndRefuse pays an account that has both code and a key, and checks that it cannot send that ether on.
+func (n *tally) payAndRefuse(coded person) {
+	c, err := client.Dial(n.t.Context(), n.Gateway(0))
+	must(n.t, err)
+	var receipt *promise.Receipt
+	sender, payment := c.Pipeline(n.t.Context(), n.user.key), client.Call{Chain: n.chain, To: coded.address, Value: big.NewInt(1e18), Gas: 30_000}
+	harness.Eventually(n.t, n.chain+" gives a promise", func() (err error) {
+		receipt, err = sender.Send(client.Options{}, payment).Wait()
+		return err
+	})
+	_, err = c.WaitVerdict(n.t.Context(), receipt)
+	must(n.t, err)
+	n.refuse(coded)
+}
+
+// refuse checks that a wallet is told why an account with code cannot send.
+func (n *tally) refuse(coded person) {
+	tx := &types.LegacyTx{To: &n.user.address, Gas: 21_000, GasPrice: big.NewInt(1e9)}
+	raw, err := types.MustSignNewTx(coded.key, types.NewEIP155Signer(big.NewInt(7007)), tx).MarshalBinary()
+	must(n.t, err)
+	harness.Eventually(n.t, "an account with code is refused", func() error {
+		err := jsonrpc.Call(n.t.Context(), n.Gateway(0)+"/chain/"+n.chain, nil, "eth_sendRawTransaction", hexutil.Bytes(raw))
+		if err == nil {
+			n.t.Fatal("an account with code has got a promise")
+		} else if strings.Contains(err.Error(), "has code on "+n.chain) {
+			return nil
+		}
+		return err
+	})
 }
 
 // keelhaul runs a command on the network. It must fail with some words, or succeed if there are none.

@@ -26,11 +26,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 )
 
-// No honest copy exceeds these.
-const (
-	maxBlocksBytes = 256 << 20
-	maxValueBytes  = 1 << 20
-)
+// No honest copy's blocks exceed this.
+const maxBlocksBytes = 256 << 20
 
 // Create makes the database at path, which must not exist, from a copy. That takes effect at once and durably, or not at all.
 func Create(path string, genesis *Genesis, from io.Reader) error {
@@ -197,7 +194,7 @@ func readEntry(in *bufio.Reader) (kind byte, key common.Hash, value []byte, err 
 		return 0, key, nil, err
 	}
 	length, err := binary.ReadUvarint(in)
-	if err != nil || length > maxValueBytes {
+	if err != nil || length > evm.MaxEntryBytes {
 		return 0, key, nil, cmp.Or(err, errors.New("an entry is too long"))
 	}
 	value = make([]byte, length) // The tries keep it.

@@ -172,6 +172,9 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 	case refusal.BundleRequired:
 		return o.Refusal.Because("txs[%d] is bound to other legs or terms", o.Leg)
 	case refusal.Unsupported:
+		if o.Number == protocol.SenderHasCode {
+			return o.Refusal.Saying("the sender of txs[%d] has code on %s, and Ethereum takes no transaction from such an account", o.Leg, chain.Name)
+		}
 		return o.Refusal.Saying("the ether of txs[%d] would be lost, because nobody can spend from its recipient; only keelhaul "+
 			"withdraw and keelhaul collateral deposit can send to the deposit vault, %s", o.Leg, payments.DepositVault)
 	case refusal.PenaltyTooLow:

@@ -1078,7 +1078,7 @@ The command removes the last three from a bug that is no longer open.
 | 3120 | [The operator can take a user's withdrawal as its own deposit](3120-operator-takes-a-withdrawal-as-a-deposit.md) | fixed |
 | 3121 | [`leave` undoes final blocks unasked](3121-leave-undoes-final-blocks-unasked.md) | fixed |
 | 3122 | [`remove-chain --keeps-state` does not say that it abandons withdrawals](3122-departure-abandons-withdrawals-unnamed.md) | fixed |
-| 3123 | [A brought account with code and a known key stops its chain](3123-brought-code-with-a-key-stops-its-chain.md) | open |
+| 3123 | [A brought account with code and a known key stops its chain](3123-brought-code-with-a-key-stops-its-chain.md) | fixed |
 | 3124 | [A chain's own ether buys penalties that another chain's surety pays](3124-own-ether-bets-on-another-surety.md) | open |
 | 3125 | [In a successor, a removed chain holds up every list of open promises](3125-removed-chain-holds-up-open-promises.md) | fixed |
 | 3160 | [A fault that begins or ends just as its node dies ends the bench's run](3160-a-fault-that-meets-a-dying-node-ends-the-run.md) | fixed |
@@ -1087,6 +1087,7 @@ The command removes the last three from a bug that is no longer open.
 | 3181 | [Behind a leader that is outbid now and then, and stays, a flood is not shed](3181-outbid-leader-that-stays-sheds-nothing.md) | fixed |
 | 3182 | [A cut of the budget starves a leader whose round trip has just grown to 300 ms](3182-cut-starves-a-leader-that-has-just-become-distant.md) | open |
 | 3183 | [Near the capacity of a crowded host, the lead goes round for stalls that any leader has](3183-lead-goes-round-on-a-crowded-host.md) | open |
+| 3230 | [A successor tells clients to wait for a chain that had been removed](3230-successor-waits-for-a-removed-chain.md) | fixed |
 | 3240 | [On slow links, the leader carries less than in release 5](3240-the-leaders-link-sets-a-lower-ceiling.md) | open |
 
 <!-- end of generated -->

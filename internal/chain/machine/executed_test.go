@@ -9,6 +9,8 @@ import (
 
 	. "github.com/keelhaul/keelhaul/internal/chain/chaintest"
 	"github.com/keelhaul/keelhaul/internal/chain/engine"
+	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/promise"
@@ -37,5 +39,16 @@ func TestAnEVMBlockHoldsAllThatIsSoldAndNoMoreFillersThanEthereumAllows(t *testi
 		fillers := uint64(len(NewState(g, 0).executeAll(nil, legs, make([]verifiedTx, positions), new(Counts))))
 		isValid := legs.Header.GasUsed+fillers*params.TxGas <= evm.HeaderGasLimit/2 && legs.bytes+fillers*fillerBytes < params.MaxBlockSize
 		Want(t, "whether a block with void positions beyond its limits is valid", isValid, true)
+	}
+}
+
+func TestAChainVoidsALegFromAnAccountThatBroughtCode(t *testing.T) {
+	g := genesis.Default(GenesisTime)
+	g.Chains[0].UseEVM()
+	table := accounts.New(genesis.Funding{})
+	for i, hasCode := range []bool{false, true} {
+		tx := &ethtx.Tx{From: common.Address{byte(i)}, Gas: params.TxGas}
+		table.Bring(tx.From, accounts.Account{Balance: *genesis.Ether(1), BroughtCode: hasCode})
+		Want(t, "whether the leg is executed", StateWith(g, 0, table).executable(new(Block), tx), !hasCode)
 	}
 }

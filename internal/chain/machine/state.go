@@ -318,14 +318,14 @@ func (s *State) parameters() *genesis.Chain {
 // or that of the sequencers.
 func (s *State) maxGas() uint64 { return max(s.parameters().PeakGasLimit(), s.promisedGasLimit) }
 
-// executable reports whether tx has its sender's next nonce, is covered by the sender's balance, and fits in b.
+// executable reports whether tx has the next nonce of a sender without code, is covered by its balance, and fits in b.
 func (s *State) executable(b *Block, tx *ethtx.Tx) bool {
 	maxGas := s.maxGas()
 	sender := s.accounts.Get(tx.From)
 	maxCost := tx.MaxCost()
 	canPay := !maxCost.Gt(&sender.Balance)
 	fitsBlock := b.Header.GasUsed+tx.Gas <= maxGas && b.bytes+uint64(len(tx.Raw)) <= maxGas/genesis.GasPerByte
-	return tx.Nonce == sender.Nonce && canPay && fitsBlock
+	return tx.Nonce == sender.Nonce && !sender.BroughtCode && canPay && fitsBlock
 }
 
 // add puts tx at the block's next position, and returns the transfer for the caller to apply to the accounts.

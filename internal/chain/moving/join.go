@@ -32,7 +32,11 @@ type Import struct {
 // NewImport takes a dump that has been adapted.
 func NewImport(dump *evm.Dump) *Import {
 	i := &Import{Root: dump.Root(), dump: dump, table: accounts.New(genesis.Funding{})}
-	dump.Senders(func(address common.Address, nonce uint64, balance *uint256.Int) {
+	dump.Accounts(func(address common.Address, nonce uint64, balance *uint256.Int, hasCode bool) {
+		if hasCode { // A table does not follow a contract's ether.
+			i.table.Bring(address, accounts.Account{BroughtCode: true})
+			return
+		}
 		i.table.Bring(address, accounts.Account{Nonce: nonce, Balance: *balance})
 		i.Senders++
 		i.Ether.Add(&i.Ether, balance)

@@ -46,7 +46,7 @@ func TestTheAccountsOfDroppedTablesLeaveRoomForNewOnes(t *testing.T) {
 			}
 		}
 		for _, n := range addressesOf(table) {
-			if got := set.Tables[table].Get(numbered(n)); got != (Account{1, *new(uint256.Int).Sub(initial, fee(n))}) {
+			if got := set.Tables[table].Get(numbered(n)); got != (Account{Nonce: 1, Balance: *new(uint256.Int).Sub(initial, fee(n))}) {
 				t.Fatalf("table %d has %+v for address %d", table, got, n)
 			}
 			if set.Tables[0].Has(numbered(n)) != (n < staying) || table > 1 && set.Tables[table-1].Has(numbered(n)) {

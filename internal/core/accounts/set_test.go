@@ -95,7 +95,7 @@ func (m *setModel) importAccounts(table, count int) {
 		nonce := []uint64{0, 7, wideNonce - 1, wideNonce, 1 << 40}[m.random.IntN(5)]
 		chunk = binary.AppendUvarint(append(chunk, address[:]...), nonce)
 		chunk = binary.AppendVarint(binary.AppendVarint(chunk, int64(loss)), 0)
-		m.want[table][address] = Account{nonce, *new(uint256.Int).SubUint64(initial, loss)}
+		m.want[table][address] = Account{Nonce: nonce, Balance: *new(uint256.Int).SubUint64(initial, loss)}
 	}
 	if err := m.Tables[table].Merge(bufio.NewReader(bytes.NewReader(chunk))); err != nil {
 		m.Fatal(err)

@@ -21,7 +21,7 @@ func (t *Table) Gain() (sum uint256.Int) {
 func (t *Table) DigestTerm(address common.Address, a Account) uint256.Int {
 	row, _ := t.Row(&address)
 	gain := a.Balance.Sub(&a.Balance, t.initial.Of(&address))
-	return t.hash(row, state{a.Nonce, gain[0], gain[1]})
+	return t.hash(row, state{a.storedNonce(), gain[0], gain[1]})
 }
 
 // Balances yields the balance of each address that has a row, or an initial balance of its own.

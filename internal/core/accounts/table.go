@@ -25,6 +25,9 @@ import (
 type Account struct {
 	Nonce   uint64
 	Balance uint256.Int
+	// BroughtCode is set if the account had code when its chain joined. Ethereum takes no transaction from it, though its key may be
+	// known. Its Nonce is 0, like that of any contract in a table.
+	BroughtCode bool
 }
 
 // A state is an account's difference from an untouched account, whose state is zero. The gain is the balance less the
@@ -185,7 +188,11 @@ func (t *Table) hash(row uint32, s state) (hash uint256.Int) {
 func (t *Table) account(address *common.Address, s state) Account {
 	initial := t.initial.Of(address)
 	low, carry := bits.Add64(initial[0], s.gainLow, 0)
-	return Account{s.nonce, uint256.Int{low, initial[1] + s.gainHigh + carry}}
+	balance := uint256.Int{low, initial[1] + s.gainHigh + carry}
+	if s.nonce == nonceOfBroughtCode {
+		return Account{Balance: balance, BroughtCode: true}
+	}
+	return Account{Nonce: s.nonce, Balance: balance}
 }
 
 func (t *Table) get(row uint32) state { return t.directory.get(row, t.owner) }

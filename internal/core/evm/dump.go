@@ -43,6 +43,9 @@ type dumpLine struct {
 // maxBroughtBits bounds the sum of the balances, so that none overflows in a table of accounts.
 const maxBroughtBits = 120
 
+// maxBroughtNonce leaves a sender more transactions than it can ever send, before its nonce is one that Ethereum rejects.
+const maxBroughtNonce = 1<<63 - 1
+
 // ReadDump reads what `geth dump` has printed, and fails unless that is the whole state with a root. It calls progress with the
 // number of accounts so far.
 func ReadDump(in io.Reader, root common.Hash, progress func(accounts int)) (*Dump, error) {
@@ -116,6 +119,9 @@ func (d *Dump) Adapt(clearsDelegations bool) error {
 		} else if isDelegated {
 			a.code, a.CodeHash = nil, types.EmptyCodeHash[:]
 		}
+		if flaw := a.flaw(address); flaw != "" {
+			return fmt.Errorf("its account %s has %s", address, flaw)
+		}
 	}
 	calledByEthereum := []common.Address{
 		params.BeaconRootsAddress, params.HistoryStorageAddress, params.WithdrawalQueueAddress, params.ConsolidationQueueAddress,
@@ -132,11 +138,26 @@ func (d *Dump) Adapt(clearsDelegations bool) error {
 	return nil
 }
 
-// Senders calls visit for each account that may send legs.
-func (d *Dump) Senders(visit func(address common.Address, nonce uint64, balance *uint256.Int)) {
+// flaw says what an account has by which a later block could fail, or returns "". Today only a genesis can give it that.
+func (a *dumpedAccount) flaw(address common.Address) string {
+	switch hasCode := len(a.code) > 0; {
+	case !hasCode && a.Nonce > maxBroughtNonce:
+		return "a nonce of 2^63 or more, which might run out"
+	case !hasCode && a.Nonce == 0 && len(a.slots) > 0:
+		return "storage but neither code nor a nonce, so a transaction could delete it, which Ethereum no longer allows"
+	case hasCode && address == common.Address{}:
+		return "code, whose logs an Ethereum client would take for deposits of validators"
+	case len(a.code) > MaxEntryBytes:
+		return fmt.Sprintf("over %d bytes of code", MaxEntryBytes)
+	}
+	return ""
+}
+
+// Accounts calls visit for each account but the filler's, in order.
+func (d *Dump) Accounts(visit func(address common.Address, nonce uint64, balance *uint256.Int, hasCode bool)) {
 	for _, address := range slices.SortedFunc(maps.Keys(d.accounts), common.Address.Cmp) {
-		if a := d.accounts[address]; len(a.code) == 0 && address != genesis.Filler {
-			visit(address, a.Nonce, a.Balance)
+		if a := d.accounts[address]; address != genesis.Filler {
+			visit(address, a.Nonce, a.Balance, len(a.code) > 0)
 		}
 	}
 }

@@ -75,9 +75,29 @@ func TestAStateThatNoChainCanHaveIsRefused(t *testing.T) {
 			t.Errorf("%s gives %v, and not %q", line, err, wanted)
 		}
 	}
+	slot := `"storage":{"` + common.Hash{}.Hex() + `":"2a"}`
+	for _, c := range []struct{ line, wanted string }{
+		{account(common.Address{3}, `"nonce":18446744073709551615`), "a nonce of 2^63"},
+		{account(common.Address{3}, `"nonce":9223372036854775808`), "a nonce of 2^63"},
+		{account(common.Address{3}, `"nonce":9223372036854775807,`+slot), "<nil>"},
+		{account(common.Address{3}, `"nonce":18446744073709551615,"code":"0x00"`), "<nil>"},
+		{account(common.Address{3}, slot), "neither code nor a nonce"},
+		{strings.Replace(delegated, `"nonce":1`, slot, 1), "neither code nor a nonce"},
+		{account(common.Address{}, `"code":"0x00"`), "deposits of validators"},
+		{account(common.Address{}, `"balance":"1"`), "<nil>"},
+		{account(common.Address{3}, `"code":"0x`+strings.Repeat("00", MaxEntryBytes+1)+`"`), "bytes of code"},
+	} {
+		if err := read(c.line).Adapt(true); !strings.Contains(fmt.Sprint(err), c.wanted) {
+			t.Errorf("%.200s gives %v, and not %q", c.line, err, c.wanted)
+		}
+	}
 	d, nonces := read(delegated), ""
 	err := d.Adapt(true)
-	d.Senders(func(_ common.Address, nonce uint64, _ *uint256.Int) { nonces += fmt.Sprint(nonce) })
+	d.Accounts(func(_ common.Address, nonce uint64, _ *uint256.Int, hasCode bool) {
+		if !hasCode {
+			nonces += fmt.Sprint(nonce)
+		}
+	})
 	if err != nil || nonces != "71" {
 		t.Errorf("without the delegation, the senders have the nonces %s, and the error is %v", nonces, err)
 	}

@@ -48,6 +48,9 @@ const (
 	EndEntry
 )
 
+// MaxEntryBytes bounds the value of an entry.
+const MaxEntryBytes = 1 << 20
+
 // StateBlocks is the second item of a copy.
 type StateBlocks struct {
 	Block    *types.Block

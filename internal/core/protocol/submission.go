@@ -195,7 +195,7 @@ type Outcome struct {
 	Refusal   refusal.Reason `pb:"3"`
 	Chain     uint8          `pb:"4"` // the chain's index, if a refusal concerns one chain
 	Leg       uint8          `pb:"5"` // the index of the transaction whose nonce is refused
-	Number    uint64         `pb:"6"` // read it with Sequence, Ticket, NextNonce, MinGasPrice or OpenBlock
+	Number    uint64         `pb:"6"` // read it with Sequence, Ticket, NextNonce, MinGasPrice or OpenBlock; or SenderHasCode
 	Batch     uint16         `pb:"7"` // the index of the promise's batch in Answer.Batches
 	Statement []byte         `pb:"8"` // wire.AppendStatement; empty if there is no promise
 	Proof     []common.Hash  `pb:"9"` // the Merkle proof, if the batch comes without its tree
@@ -247,6 +247,9 @@ func (o *Outcome) MinGasPrice() uint64 { return o.Number }
 
 // OpenBlock returns the block that the request's legs on Chain would have got. It is valid only with refusal.Contended.
 func (o *Outcome) OpenBlock() promise.BlockNumber { return promise.BlockNumber(o.Number) }
+
+// SenderHasCode is the Number of a refusal.Unsupported that concerns the sender of Leg, and not its recipient.
+const SenderHasCode = 1
 
 // A SignedBatch is all that the receipts of a batch share.
 type SignedBatch struct {

@@ -161,7 +161,7 @@ var reasons = [Count]struct {
 	Unsupported: {
 		"unsupported", WrongRequest,
 		"this chain runs no contracts; send a transaction that has a recipient",
-		"The call needs an [EVM](evm.md), such as to create a contract, pays the [deposit vault](money.md#collateral) " +
+		"The call needs an [EVM](evm.md), such as to create a contract, has a sender with code, pays the [deposit vault](money.md#collateral) " +
 			"unannounced, or pays [an address that nobody has](money.md#the-sum-of-all-ether).",
 	},
 	AlreadyKnown: {

@@ -217,10 +217,7 @@ func (b *Book) applySettlementStatus(status *SettlementStatus) {
 			continue
 		}
 		c.applyFinality(&status.Chains[i], status.Height)
-		if c.HasLeft() && status.Height >= c.RemovedAt {
-			c.abandon()
-			b.dropAccounts(c)
-		}
+		b.releaseIfLeft(i)
 		if c.closing() {
 			b.closing.Add(i)
 		}

@@ -221,6 +221,8 @@ func (b *Book) checkSender(txs []ethtx.Tx, i int) Decision {
 		}
 	}
 	switch {
+	case account.BroughtCode:
+		refused.Refusal, refused.Number = refusal.Unsupported, protocol.SenderHasCode
 	case s.recovering:
 		refused.Refusal = refusal.SenderRecovering
 	case tx.Nonce < s.nonce:

@@ -24,12 +24,13 @@ type Decision struct {
 	OverriddenAtMs uint64
 	// WaitMs, if it is not 0, means that the request waits in the book, for at most that much longer.
 	WaitMs uint32
-	// Number has one of five meanings:
+	// Number has one of six meanings:
 	//   - With WaitMs, it is the number of the request's origin.
 	//   - With a Batch, it is the promise's sequence number.
 	//   - For a nonce query, NonceTooLow and NonceTooHigh, it is the sender's next nonce.
 	//   - For Underpriced and AccountLimit, it is the minimum gas price.
 	//   - For Contended, it is the block that the legs would have got.
+	//   - For Unsupported, it is protocol.SenderHasCode or 0.
 	Number uint64
 	// Batch holds the promise. It is nil if no promise was given.
 	Batch *Batch

@@ -1,17 +1,20 @@
 package admission
 
 import (
+	"math"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // newEVMRig returns a rig whose Ferrow has an EVM. Only account 1 has ether there.
@@ -204,4 +207,26 @@ func TestALargeCallIsAdmittedBesideASmallOne(t *testing.T) {
 			t.Fatal(gas, d.Refusal)
 		}
 	}
+}
+
+func TestAnAccountThatBroughtCodeGetsNoPromise(t *testing.T) {
+	r := newRig(t, func(g *genesis.Genesis) {
+		c := &g.Chains[ferrow]
+		c.Engine, c.GasLimit, c.Unfunded, c.BroughtRoot = genesis.EVM, 150e6, true, common.Hash{1}
+	})
+	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []promise.BlockNumber{0, 0}}}) // The book then imports.
+	table := accounts.New(genesis.Funding{})
+	table.Bring(common.Address{1}, accounts.Account{Nonce: 7, Balance: *genesis.Ether(1)})
+	table.Bring(common.Address{2}, accounts.Account{Balance: *genesis.Ether(1), BroughtCode: true})
+	r.apply(Entry{AccountsChunk: r.chunkOf(table, 0)})
+	r.apply(Entry{AccountsChunk: r.chunkOf(table, 1)})
+	r.save(0)
+	r.restart()
+	for _, nonce := range []uint64{0, 1, math.MaxUint64} {
+		d := r.refused(refusal.Unsupported, r.request(spend{from: 1, nonce: 7}, spend{from: 2, nonce: nonce}))
+		if d.Leg != 1 || d.Number != protocol.SenderHasCode {
+			t.Errorf("the nonce %d gets %+v", nonce, d)
+		}
+	}
+	r.promised(spend{from: 1, nonce: 7, to: 2})
 }

@@ -45,6 +45,23 @@ func (b *Book) adopt(g *genesis.Genesis) {
 	}
 }
 
+// releaseIfLeft abandons a chain that has left by the book's height, and drops its accounts after the retry window. In that, a wallet
+// that resends a leg must not be refused as if it had not paid.
+//
+// A chain that had left before a successor began is dropped at once. The book has never had its accounts, and its RemovedAt is a
+// height of the predecessor.
+func (b *Book) releaseIfLeft(index int) {
+	c, founding := b.chains[index], b.genesis.Founding().Chains
+	leftEarlier := b.Rules >= Rules11 && index < len(founding) && founding[index].HasLeft()
+	if !leftEarlier && (!c.HasLeft() || b.Height < c.RemovedAt) {
+		return
+	}
+	c.abandon()
+	if leftEarlier || (b.Height-c.RemovedAt)*uint64(b.genesis.SettlementBlockMs) >= retryWindowMs {
+		b.dropAccounts(c)
+	}
+}
+
 // abandon drops the open legs of a chain that has left, whose blocks can no longer become final.
 func (c *chain) abandon() {
 	c.Abandoned = true
@@ -58,11 +75,9 @@ func (c *chain) abandon() {
 // rowsSweptPerEntry gives a dropped chain's memory to the others within a few minutes at full load.
 const rowsSweptPerEntry = 256
 
-// dropAccounts forgets the accounts of an abandoned chain, once its last leg is closed. It first waits for the retry
-// window, in which a wallet that resends a leg must not be refused as if it had not paid.
+// dropAccounts forgets the accounts of an abandoned chain, once its last leg is closed.
 func (b *Book) dropAccounts(c *chain) {
-	mayBeResent := (b.Height-c.RemovedAt)*uint64(b.genesis.SettlementBlockMs) < retryWindowMs
-	if b.Rules >= Rules8 && len(c.blocks) == 0 && !mayBeResent {
+	if b.Rules >= Rules8 && len(c.blocks) == 0 {
 		c.Dropped, c.Importing = true, false
 		c.openSums, c.recipientGas = newOpenSums(), new(recipientGas)
 		b.accounts.Drop(c.accounts)

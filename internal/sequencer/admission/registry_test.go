@@ -8,6 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // changeChains logs a changed list of chains.
@@ -164,4 +165,16 @@ func TestTheBookForgetsTheAccountsOfAChainThatHasLeft(t *testing.T) {
 	if repeat := r.ask(paid); repeat.Batch == nil || repeat.Sequence() != first.Sequence {
 		t.Errorf("a repeat got %+v", repeat)
 	}
+}
+
+func TestASuccessorAsksNobodyToWaitForAChainThatHadLeft(t *testing.T) {
+	r := newRig(t, func(g *genesis.Genesis) { g.Chains[quay].ClosedAt, g.Chains[quay].RemovedAt = 1e6, 1e6+2 })
+	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []promise.BlockNumber{9, 9}}}) // A successor begins so.
+	r.save(0)
+	r.restart()
+	resent := r.request(spend{chain: quay, from: 1})
+	r.refused(refusal.Pruned, resent)
+	resent.Blocks = []protocol.BlockRange{{ChainID: r.genesis.Chains[quay].ChainID, Max: 1}}
+	r.refused(refusal.Pruned, resent)
+	r.refused(refusal.UnknownChain, &protocol.Request{Kind: protocol.KindNonce, Chain: quay, Sender: resent.Txs[0].From})
 }
