@@ -15,8 +15,8 @@
 - **Cost:** [The changes](../changes-of-the-fixes.md#speed) have the figures before and after the fixes.
 - **Test:** `keelhaul bench --workload workloads/steady.json` shows it. No test is expected to fail, because tests do
   not assert on speed, which depends on the machine.
-- **What remains:** At 40,000 requests a second the p99 latency is [14 to 20 ms](../runs/cost-of-release-5.md#later-code) on a 32-core
-  machine, against a target of 15 ms. At 80,000 on one machine, release 4's was 0.5 to 0.9 s.
+- **What remains:** At 40,000 requests a second the p99 latency is [8 to 9 ms](../runs/release-6-under-one-generator.md) on a 32-core
+  machine, but over 15 while its one disk is slow. At 80,000 that disk is too slow, and without it the p99 is 29 ms.
 - **Also reported as 1525, 1537 and 1539:** The ceiling of 138,000 requests a second, and latency that stays high long
   after a surge or a rewind. After stalls of 2 and 8 s it [was back within 4 s](../runs/cost-of-release-5.md#stalls), in
   six runs of six.
