@@ -1089,5 +1089,7 @@ The command removes the last three from a bug that is no longer open.
 | 3183 | [Near the capacity of a crowded host, the lead goes round for stalls that any leader has](3183-lead-goes-round-on-a-crowded-host.md) | open |
 | 3230 | [A successor tells clients to wait for a chain that had been removed](3230-successor-waits-for-a-removed-chain.md) | fixed |
 | 3240 | [On slow links, the leader carries less than in release 5](3240-the-leaders-link-sets-a-lower-ceiling.md) | open |
+| 3241 | [A successor credits a chain's forged transfer beyond the cap on withdrawals](3241-a-successor-credits-forged-transfers-beyond-the-cap.md) | open |
+| 3242 | [`keelhaul leave` can take a disk that differs from the final blocks](3242-leave-can-take-an-undone-history.md) | open |
 
 <!-- end of generated -->

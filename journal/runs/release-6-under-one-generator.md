@@ -17,6 +17,19 @@ Under its own generator, on [another machine](cost-of-the-new-path.md), release 
 Release 6 takes 2.1 to 2.3 times the floor's p50, and 2.5 to 2.7 times its p99. Against `a5c0447b`, its best run is within noise. It writes 20 MB/s more, which are the
 [zeros ahead of the log](../the-write-path.md#fresh-blocks), once in a disk's life.
 
+## Six runs in a row
+
+These ran on `b1b206a5`, on another such machine. All were served, with clean audits, and all count. **Two miss 15 ms**, and those are the two with slow fsyncs.
+
+| p50 | p99 | worst 10 s | floor | cores | fsync's p99 | stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4.7 | **21.1** | 24.5 | 2.1 / 6.5 | 12.0 | 6.6 | 1.7 |
+| 3.7 | 8.8 | 12.6 | 1.9 / 3.6 | 11.2 | 2.0 | 1.6 |
+| 3.7 | 7.8 | 8.2 | 1.9 / 3.4 | 11.2 | 2.0 | 0.0 |
+| 4.2 | **17.5** | 47.9 | 1.7 / 3.0 | 11.1 | 4.9 | 0.1 |
+| 4.2 | 8.8 | 9.6 | 1.8 / 3.2 | 11.6 | 2.1 | 0.4 |
+| 4.2 | 8.9 | 9.8 | 2.0 / 3.6 | 11.7 | 2.1 | 0.8 |
+
 ## Other workloads
 
 Each ran once in full, on `67502b2a`, on another such machine, with its data on disk. At most 1.1 cores were stolen, so all count. Every audit was clean, and nothing broke.
