@@ -75,9 +75,13 @@ func TestWhichGatewayLimps(t *testing.T) {
 		About      string
 		Own, Other way
 		Limps      bool
+		IsFit      bool
 	}](t, "limps.json") {
 		if got := of(c.Own).LimpsBeside(of(c.Other)); got != c.Limps {
 			t.Errorf("%s, and it limps: %t", c.About, got)
+		}
+		if got := of(c.Own).IsFitBeside(of(c.Other)); got != c.IsFit {
+			t.Errorf("%s, and it is fit: %t", c.About, got)
 		}
 	}
 }
@@ -107,4 +111,15 @@ func TestAClientLeavesALimpingGatewayAndComesBack(t *testing.T) {
 	}
 	ownTiming.Store("leader;dur=0.4")
 	awaitAnswerOf("own")
+}
+
+// A delay at the leader adds to the round trips of both gateways, so that neither is three times as near any more (bug 3360).
+func TestABusyLeaderSendsNoClientBackToADistantGateway(t *testing.T) {
+	t.Parallel()
+	at := func(timing string) string {
+		return gatewayWithTiming(t, "", func(*http.Request) {}, func() string { return timing })
+	}
+	if rpcclient.IsWorthReturning(at("leader;dur=120000"), at("leader;dur=50000")) {
+		t.Fatal("the client would go back")
+	}
 }

@@ -1,4 +1,4 @@
-# Each alert has a runbook in docs/operating.md. The rules expect the job and the labels that prometheus.yml gives.
+# Each alert has a runbook in docs/alerts.md. The rules expect the job and the labels that prometheus.yml gives.
 groups:
   - name: keelhaul
     rules:
@@ -16,7 +16,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No sequencer leads, so no promises are made."
-          runbook: docs/operating.md#noleader
+          runbook: docs/alerts.md#noleader
 
       - alert: KeelhaulSettlementStalled
         expr: absent(delta(keelhaul_settlement_block{role="settlement"}[20s]) > 0)
@@ -24,7 +24,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Settlement makes no blocks, so nothing is final or paid, and promising stops."
-          runbook: docs/operating.md#settlementstalled
+          runbook: docs/alerts.md#settlementstalled
 
       - alert: KeelhaulChainRefusing
         expr: |
@@ -36,21 +36,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.chain }} gets no promises, and is not paused."
-          runbook: docs/operating.md#chainrefusing
+          runbook: docs/alerts.md#chainrefusing
 
       - alert: KeelhaulDebt
         expr: max(keelhaul_debt_ether and on (node) keelhaul_ready == 1) > 0
         labels: {severity: critical}
         annotations:
           summary: "Penalties of {{ $value }} ether are owed and cannot be paid."
-          runbook: docs/operating.md#debt
+          runbook: docs/alerts.md#debt
 
       - alert: KeelhaulEtherUnaccounted
         expr: max(abs(keelhaul_unaccounted_wei)) > 0
         labels: {severity: critical}
         annotations:
           summary: "The sum of all ether has changed by {{ $value }} wei, which no rule explains."
-          runbook: docs/operating.md#etherunaccounted
+          runbook: docs/alerts.md#etherunaccounted
 
       - alert: KeelhaulBondSlashed
         expr: |
@@ -59,7 +59,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Two receipts contradict each other, and the bond has been slashed."
-          runbook: docs/operating.md#bondslashed
+          runbook: docs/alerts.md#bondslashed
 
       - alert: KeelhaulNoSpareReplica
         expr: |
@@ -69,7 +69,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The loss of one more {{ $labels.role }} node would stop the network."
-          runbook: docs/operating.md#nosparereplica
+          runbook: docs/alerts.md#nosparereplica
 
       - alert: KeelhaulPromisesBroken
         expr: |
@@ -78,7 +78,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} promises were broken in five minutes."
-          runbook: docs/operating.md#promisesbroken
+          runbook: docs/alerts.md#promisesbroken
 
       - alert: KeelhaulNodeDown
         expr: up{job="keelhaul"} == 0
@@ -86,7 +86,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} does not answer."
-          runbook: docs/operating.md#nodedown
+          runbook: docs/alerts.md#nodedown
 
       - alert: KeelhaulNodeNotReady
         expr: keelhaul_ready == 0
@@ -94,14 +94,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} runs, and has not caught up."
-          runbook: docs/operating.md#nodenotready
+          runbook: docs/alerts.md#nodenotready
 
       - alert: KeelhaulLeaderFlapping
         expr: max(increase(keelhaul_sequencer_leader_changes_total[10m])) > 4
         labels: {severity: warning}
         annotations:
           summary: "The leader keeps changing."
-          runbook: docs/operating.md#leaderflapping
+          runbook: docs/alerts.md#leaderflapping
 
       - alert: KeelhaulSignerUnknown
         expr: keelhaul_sequencer_signer_unknown == 1
@@ -109,7 +109,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} cannot lead, because its signing key is not registered."
-          runbook: docs/operating.md#signerunknown
+          runbook: docs/alerts.md#signerunknown
 
       - alert: KeelhaulChainPaused
         expr: max by (chain) (keelhaul_sequencer_chain_paused and on (node) keelhaul_ready == 1) == 1
@@ -117,7 +117,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.chain }} has been paused for half an hour."
-          runbook: docs/operating.md#chainpaused
+          runbook: docs/alerts.md#chainpaused
 
       - alert: KeelhaulFinalityBehind
         expr: keelhaul_chain_finality_wait_blocks > 6
@@ -125,7 +125,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A block of {{ $labels.node }} has waited {{ $value }} settlement blocks to become final."
-          runbook: docs/operating.md#finalitybehind
+          runbook: docs/alerts.md#finalitybehind
 
       - alert: KeelhaulOracleBehind
         expr: scalar(max(keelhaul_settlement_block)) - keelhaul_settlement_block > 15
@@ -133,7 +133,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} is {{ $value }} settlement blocks behind."
-          runbook: docs/operating.md#oraclebehind
+          runbook: docs/alerts.md#oraclebehind
 
       - alert: KeelhaulCollateralLow
         expr: |
@@ -144,14 +144,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Open promises reserve so much of the escrow that new ones may be refused."
-          runbook: docs/operating.md#collaterallow
+          runbook: docs/alerts.md#collaterallow
 
       - alert: KeelhaulWithdrawalsAtCap
         expr: max(keelhaul_withdrawals_at_cap_ether and on (node) keelhaul_ready == 1) > 0
         labels: {severity: warning}
         annotations:
           summary: "Withdrawals of {{ $value }} ether wait until the operator renews a chain's cap."
-          runbook: docs/operating.md#withdrawalsatcap
+          runbook: docs/alerts.md#withdrawalsatcap
 
       - alert: KeelhaulBudgetLow
         expr: |
@@ -160,14 +160,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.chain }} has used {{ $value | humanizePercentage }} of a budget for penalties."
-          runbook: docs/operating.md#budgetlow
+          runbook: docs/alerts.md#budgetlow
 
       - alert: KeelhaulLargeLoss
         expr: max by (chain) (keelhaul_sequencer_large_loss and on (node) keelhaul_ready == 1) == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.chain }} has had a large loss, and sells no large penalties."
-          runbook: docs/operating.md#largeloss
+          runbook: docs/alerts.md#largeloss
 
       - alert: KeelhaulSlowReceipts
         expr: histogram_quantile(0.99, sum by (le) (rate(keelhaul_gateway_forward_seconds_bucket[1m]))) > 0.015
@@ -175,7 +175,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 from gateway to leader and back is {{ $value | humanizeDuration }}."
-          runbook: docs/operating.md#slowreceipts
+          runbook: docs/alerts.md#slowreceipts
 
       - alert: KeelhaulOverloaded
         expr: |
@@ -185,7 +185,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} cannot serve {{ $value | humanizePercentage }} of its requests."
-          runbook: docs/operating.md#overloaded
+          runbook: docs/alerts.md#overloaded
 
       - alert: KeelhaulGatewayFull
         expr: |
@@ -195,7 +195,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} is short of {{ $labels.resource }} for its clients."
-          runbook: docs/operating.md#gatewayfull
+          runbook: docs/alerts.md#gatewayfull
 
       - alert: KeelhaulDiskLow
         expr: keelhaul_disk_free_bytes < 8 * 2^30
@@ -203,14 +203,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} has {{ $value | humanize1024 }}B of disk left."
-          runbook: docs/operating.md#disklow
+          runbook: docs/alerts.md#disklow
 
       - alert: KeelhaulCertificateExpiring
         expr: keelhaul_certificate_expiry_timestamp_seconds - time() < 90 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.node }} expires in {{ $value | humanizeDuration }}."
-          runbook: docs/operating.md#certificateexpiring
+          runbook: docs/alerts.md#certificateexpiring
 
       - alert: KeelhaulManyAccounts
         expr: |
@@ -220,4 +220,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The account tables have {{ $value | humanize }} rows, or will within an hour. Each takes up to 55 bytes in every sequencer."
-          runbook: docs/operating.md#manyaccounts
+          runbook: docs/alerts.md#manyaccounts

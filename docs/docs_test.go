@@ -67,16 +67,32 @@ func TestEveryCitedPathExists(t *testing.T) {
 	}
 }
 
-// documents returns the paths of the Markdown files in the repository's root and in this directory.
+// documents returns the paths of all Markdown files but the journal's, which speak of the past.
 func documents(t *testing.T) []string {
 	t.Helper()
+	return slices.DeleteFunc(filesEndingIn(t, ".md"), func(path string) bool {
+		return strings.HasPrefix(path, filepath.Join(root, "journal"))
+	})
+}
+
+// filesEndingIn returns the paths of the repository's files whose names have one of these ends.
+func filesEndingIn(t *testing.T, ends ...string) []string {
+	t.Helper()
 	var paths []string
-	for _, dir := range []string{root, "."} {
-		found, err := filepath.Glob(filepath.Join(dir, "*.md"))
-		if err != nil || len(found) == 0 {
-			t.Fatalf("found no documents in %s: %v", dir, err)
+	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
 		}
-		paths = append(paths, found...)
+		if entry.IsDir() && slices.Contains([]string{".git", "node_modules", "run", "bin"}, entry.Name()) {
+			return filepath.SkipDir
+		}
+		if slices.ContainsFunc(ends, func(end string) bool { return strings.HasSuffix(path, end) }) {
+			paths = append(paths, path)
+		}
+		return nil
+	})
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found no files that end in %v: %v", ends, err)
 	}
 	return paths
 }
@@ -96,20 +112,8 @@ func anchors(t *testing.T, path string) []string {
 func inTestFiles(t *testing.T, pattern *regexp.Regexp) []string {
 	t.Helper()
 	var groups []string
-	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		if entry.IsDir() && slices.Contains([]string{".git", "node_modules", "run"}, entry.Name()) {
-			return filepath.SkipDir
-		}
-		if strings.HasSuffix(path, "_test.go") || strings.HasSuffix(path, ".test.ts") {
-			groups = append(groups, submatches(pattern, read(t, path))...)
-		}
-		return nil
-	})
-	if err != nil {
-		t.Fatal(err)
+	for _, path := range filesEndingIn(t, "_test.go", ".test.ts") {
+		groups = append(groups, submatches(pattern, read(t, path))...)
 	}
 	return groups
 }

@@ -11,11 +11,15 @@ import (
 	"testing"
 )
 
-const guaranteesPage = "docs/guarantees.md"
+const (
+	guaranteesPage = "docs/guarantees.md"
+	checksPage     = "e2e/README.md"
+)
 
 var (
-	// guarantee matches a guarantee's number and its text.
-	guarantee = regexp.MustCompile(`(?m)^- \*\*G(\d+)\.(.*\n(?:  .*\n)*)`)
+	guarantee = regexp.MustCompile(`(?m)^- \*\*G(\d+)\.`)
+	// judgedRow matches the first cell of a row in the table of judges.
+	judgedRow = regexp.MustCompile(`(?m)^\| (G\d[^|]*)\|`)
 	// markedTest matches a mark such as "// Guarantees: G1, G4.", and the line after it.
 	markedTest = regexp.MustCompile(`(?m)^(// Guarantees(?: under load)?:.*\n.*)`)
 	number     = regexp.MustCompile(`G(\d+)`)
@@ -50,15 +54,21 @@ func TestGeneratedTestsOfTheGuaranteesAreCurrent(t *testing.T) {
 		slices.Sort(tests[g])
 		fmt.Fprintf(&list, "- G%d: %s.\n", g, strings.Join(slices.Compact(tests[g]), ", "))
 	}
-	checkGenerated(t, guaranteesPage, "\n"+list.String()+"\n")
+	checkGenerated(t, checksPage, "\n"+list.String()+"\n")
 }
 
 func TestEveryGuaranteeIsCheckedAndEveryMarkHasAGuarantee(t *testing.T) {
 	tests := testsByGuarantee(t)
-	for _, match := range guarantee.FindAllStringSubmatch(read(t, filepath.Join(root, guaranteesPage)), -1) {
-		g, _ := strconv.Atoi(match[1]) // They are digits.
-		if len(tests[g]) == 0 && !strings.Contains(match[2], "- Checked by: ") {
-			t.Errorf("no test is marked with G%d, and it names nothing else that checks it", g)
+	for _, cell := range submatches(judgedRow, read(t, filepath.Join(root, checksPage))) {
+		for _, digits := range submatches(number, cell) {
+			g, _ := strconv.Atoi(digits) // They are digits.
+			tests[g] = append(tests[g], "a row of "+checksPage)
+		}
+	}
+	for _, digits := range submatches(guarantee, read(t, filepath.Join(root, guaranteesPage))) {
+		g, _ := strconv.Atoi(digits) // They are digits.
+		if len(tests[g]) == 0 {
+			t.Errorf("no test is marked with G%d, and %s names no judge of it", g, checksPage)
 		}
 		delete(tests, g)
 	}

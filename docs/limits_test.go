@@ -10,7 +10,7 @@ import (
 )
 
 func TestTheRulesNameEveryActionThatMayBeLong(t *testing.T) {
-	_, rest, _ := strings.Cut(read(t, filepath.Join(root, "docs/record.md")), "longer than 8,192 bytes (")
+	_, rest, _ := strings.Cut(read(t, filepath.Join(root, "internal/record/README.md")), "longer than 8,192 bytes (")
 	exceptions, _, _ := strings.Cut(rest, ")")
 	for kind := range record.OperatorTxKind(32) {
 		long := record.Action{OperatorTx: &record.OperatorTx{Kind: kind, Funding: make([]byte, record.MaxActionBytes)}}

@@ -15,7 +15,7 @@ A few terms recur:
 - An *independent* tester, check or review is a model that did not write the code, and not a person.
 - A *gap* is a time without any receipt. The *worst 10 s* is the p99 of a run's worst 10 s window.
 - *Stolen* or *withheld* cores are CPU time that a virtual machine's host gave to other tenants.
-- Names such as steady.json are [workloads](../docs/workloads.md). Names such as Quay and Ferrow are their chains.
+- Names such as steady.json are [workloads](../workloads/README.md). Names such as Quay and Ferrow are their chains.
 
 ## Aims
 
@@ -194,6 +194,7 @@ A few terms recur:
   pieces are written at random moments.
 - [bytes-behind-the-receipt.md](bytes-behind-the-receipt.md): Every byte that the nodes write. Blocks are compressed, and checkpoints rarer.
 - [the-write-path.md](the-write-path.md): What slows the fsync of a replica. A busy log fills its next file ahead, and the anchor still carries the entries.
+- [where-the-time-goes.md](where-the-time-goes.md): The time, cores and bytes of a request on one machine, beside the least. The disk has a slow state, which limits only new bytes.
 - [cost-behind-the-receipt.md](cost-behind-the-receipt.md): The time and memory of chains, members and oracles. Balances stay sorted.
 - [log-has-the-disk.md](log-has-the-disk.md): Background writers back off when the disk is slow, and settlement writes
   its data once. holes.md removed the hard links that did so.
@@ -206,6 +207,7 @@ A few terms recur:
   That beat followers that relay, and separate stores. one-path.md later deleted it.
 - [one-path.md](one-path.md): The leader sends and checks every frame, at every load.
 - [machines.md](machines.md): Separate machines, up to 300,000 a second: the ceiling, a surge and losses of power.
+- [where-the-time-goes-on-machines.md](where-the-time-goes-on-machines.md): On separate machines, receipts wait for the leader's links. A leader that placed entries anew at every cut-off lost a tenth of its rate.
 - [wide-record.md](wide-record.md): The record takes a million promises a block, and `init --rate` sizes a network.
 - [search.md](search.md): The bench starts a new network for each rate when it searches for the highest rate.
 - [idle.md](idle.md): Idle nodes tick less often, and small machines run the nodes without the race detector.
@@ -242,6 +244,7 @@ A few terms recur:
   run time.
 - [dashboard.md](dashboard.md): A gateway polls the nodes only while someone views the dashboard, and shares the result.
 - [wrong-answers.md](wrong-answers.md): A stale oracle answers only what cannot change, among other small fixes.
+- [manual.md](manual.md): The manual is a guide for three jobs, and reference for the rest.
 - [operating.md](operating.md): The operator's guide worked on separate machines, but systemd and Docker were not tried.
 - [retired-keys.md](retired-keys.md): Clients accepted later deadlines than a retired key was registered for, so the
   registration is now 120 s longer.
@@ -323,6 +326,8 @@ has the latest figures.
   stages, with fresh seeds and planted bugs, found five wrong answers, and no loss or fork.
 - [runs/cost-of-release-5.md](runs/cost-of-release-5.md): The fixes add 2 to 3 ms to a receipt, and about one core.
 - [runs/final-check-of-release-5.md](runs/final-check-of-release-5.md): A record at full load, the workloads, and the old scripts.
+- [runs/final-check-of-release-6.md](runs/final-check-of-release-6.md): Seven schedules at full load, a public network among them, and what failed.
+- [runs/figures-of-release-6.md](runs/figures-of-release-6.md): Release 6 in turn with release 5 and the baseline, and every workload that fits one machine.
 - [runs/scripts-of-release-5.md](runs/scripts-of-release-5.md): Of 152 scripts of known bugs, 133 hold, and 17 could not run.
 - [runs/further-finds-in-release-4.md](runs/further-finds-in-release-4.md): The reports of bugs 1703 and 1720 to 1733.
 - [runs/seeds-of-release-4.md](runs/seeds-of-release-4.md): 119,000 fresh seeds of the cores passed, and four of 2,065 stories
@@ -355,6 +360,7 @@ has the latest figures.
 - [runs/figures-of-release-4.md](runs/figures-of-release-4.md): Release 4 meets 15 ms on a quiet host, and every workload
   had a clean audit. One run stalled for seconds with no fault.
 - [runs/seeds-of-release-5.md](runs/seeds-of-release-5.md): Fresh seeds of whole nodes by commit, and what failed.
+- [runs/check-of-the-last-fixes.md](runs/check-of-the-last-fixes.md): An independent check of release 6's last fixes, and of the tests that they changed.
 - [runs/check-of-the-lead-and-overload.md](runs/check-of-the-lead-and-overload.md): An independent check of G16 and G58, and why refusals outlasted
   their cause.
 - [runs/check-of-who-leads.md](runs/check-of-who-leads.md): An independent check of G58, with what held and what did not.

@@ -262,7 +262,7 @@ their disks (488).
 
 ## Readers of the record
 
-In a network that this version creates, a rollup block's hash is [that of its Ethereum header](../docs/record.md#blocks) (12).
+In a network that this version creates, a rollup block's hash is [that of its Ethereum header](../internal/record/README.md#blocks) (12).
 The genesis says so with `ethereumHashes`. Existing networks keep their hashes, and no verdict depends on them.
 
 [record.md](../docs/record.md) specifies version 3, and the sample record was written anew.

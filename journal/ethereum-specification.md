@@ -27,7 +27,7 @@ a tip alone.
 
 ## What still differs, on purpose
 
-- **The rewards of `eth_feeHistory`** are the tip that is needed now, and not percentiles of the tips paid. Here a high tip
+- **The rewards of `eth_feeHistory`** up to `latest` or `pending` are the tip that is needed now, and not percentiles of the tips paid. Here a high tip
   buys a penalty: a cover of 1 ether on a transfer takes 4,762 gwei a gas. On a quiet chain, wallets would copy that.
 - **`eth_estimateGas` without a block** uses `pending`, where geth uses `latest`. The specification names no default.
 - **A trial ignores its nonce**, as geth does. A wallet that estimates a repeat must not hear "nonce too low".

@@ -34,7 +34,7 @@ A copy has the leaves of the tries, and no inner nodes. The import builds those,
 | Read from the library's flat state, or from the tries | The tries | An iterator of the flat state fails when its layer is merged, which happens at each block. |
 | Within the checkpoint, or beside it | Beside it | A rebuild and a recovery write a checkpoint without an engine. |
 | Import into the open database, or into a new one | A new one, and the process replaces itself | The library cannot move its head across a gap, and cannot be closed within a process. |
-| When a copy is due | By the gas since the last, at the speed of the slowest contracts | Measured times would count a paused process as work, and are lost in a restart. |
+| When a copy is due | By the gas since the last, at the speed of the slowest contracts, and [sooner if the chain is late](bugs/3105-lost-engine-behind-slow-contracts.md) | Measured times would count a paused process as work, and are lost in a restart. |
 
 An engine that starts from a copy lacks the earlier receipts. To make them again would take an older copy and a second database. It refuses them as `pruned`, and the gateway
 then asks the other node. For that reason an engine that still has its disk is replaced only if *usual* contracts would take half the grace period. With the slowest

@@ -56,6 +56,41 @@ thousand a second. So a short queue does cost such nodes throughput.
   trip must have grown too.
 - **The wait in the leader's queue as the signal.** Not built: on one core its median was 0.02 ms. The time goes by in sockets and in the scheduler.
 
+## A round trip that has just grown
+
+A cut begins at 30 ms of work, which is far too little if the cause of the refusals is distance. No gateway can tell that from a queue beforehand,
+but the cut itself does: it empties the queue, and the round trip that is left is distance. These are thousands served in each second, in the
+gateway's model, with two gateways.
+
+| case | before | with the fix |
+| --- | --- | --- |
+| 40,000 offered; the round trip becomes 310 ms | 20, 13, 3, 11, 30, 37, 10, 6, 20, 40, 27, 4 | 20, 13, 31, and then all |
+| the same at 600 ms | 9, 10, 0, 4, 13, 26, 18, 1, 4, 11, 24, 27 | 9, 10, 13, 28, 23, 13, 3, 13, 27, 26, 14, 26 |
+| 90,000 offered to a capacity of 60,000; 160 ms | 47, 13, 20, 52, 42 | 47, 24, 58, 43, 44 |
+| 40,000 of 45,000, after a slow spell; 100 ms | 11, 33, 39, 40 | 28, 40, 40, 40 |
+| the same at 160 ms | 8, 24, 40, 39 | 27, 41, 40, 39 |
+
+We did not keep the distance as a floor under the cut. If the distance ended in a flood, the queue would take its place, and keep the floor up.
+A round trip of 600 ms still swings.
+
+## Two ways in which a long queue came back
+
+We found both in the model, by playing floods for 30 s, and unevenly. The capacity is 60,000 in the first two rows, and 30,000 in the others.
+A cell has the thousands served, and a light client's longest wait in 2 s, once the flood is 6 s old.
+
+| case | before | after |
+| --- | --- | --- |
+| 70,000, evenly | 59; from 90 ms up to 400, over 20 s | 59; 77 to 99 ms |
+| 38,000 at one gateway, and a flood at the other | 29 to 37 and 22 to 30; 78 to 403 ms | 38 and 21; 72 to 93 ms |
+| A flood reaches the second gateway a second later, with its first request | 29; 620 to 650 ms | 29; 121 to 145 ms |
+| A flood from both gateways' start, at a round trip of 80 ms | 29; 200 to 220 ms | 29; 115 to 137 ms |
+| the same at 160 ms | 29; 570 to 580 ms | **21 to 22**; 183 to 193 ms |
+
+The first two are [bug 3361](bugs/3361-a-flood-at-one-gateway-makes-a-queue-for-all.md), and we measured them with its fix alone. The others are
+[bug 3362](bugs/3362-a-gateway-that-starts-in-a-flood-keeps-its-queue.md). The first fix alone failed the test of equal shares: one gateway there had the second
+bug, and the others had made up for it with as long a queue of their own. To cap the first round trip at 30 ms also cost a quarter of the capacity
+at 80 ms. To let the first cut confirm it failed that test again, since the other gateways' queues confirmed it.
+
 ## What is left
 
 A load just at the capacity is refused nothing, and stands in a queue of up to 300 ms. No gateway can tell that from a leader that is late but keeps

@@ -30,7 +30,7 @@ and finds out at its next request on that chain. Among 3 million senders, that n
 | remedy | why not |
 | --- | --- |
 | The load's sender keeps the nonce after such a refusal | Most of those requests were never admitted, so more would be refused |
-| The load's sender goes on asking, as the Go client does | Right for a wallet, but [the workloads](../docs/workloads.md) end a request at its refusal |
+| The load's sender goes on asking, as the Go client does | Right for a wallet, but [the workloads](../workloads/README.md) end a request at its refusal |
 | A gateway drops what it has not yet forwarded, once the client has gone | Not tried. It would make these cases rarer, but a client can never rely on it |
 
 ## The broken promises

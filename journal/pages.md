@@ -2,7 +2,7 @@
 
 **Decided:** members and the chains' nodes each keep one snapshot of [the cashbook](cashbook.md) and the pages after it, a file
 for each. The rules make the snapshots, when settlement's leader asks. A disk takes no payout and no checkpoint before its own pages
-account for them. This holds. [docs/architecture.md](../docs/architecture.md#from-the-receipt-to-the-verdict) has the result.
+account for them. This holds. [The chain's page](../internal/chain/README.md#the-cashbooks-pages) has the result.
 
 ## The problem
 

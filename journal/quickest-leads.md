@@ -133,6 +133,26 @@ On 18 cores of a busy machine, once each:
 | 150 ms away | 9,811 | 0 at 30,000 a second; 39,108 at 40,000, on a host that could not serve that without the fault either |
 | stopped 90% | 129,669, and it stayed | 10 and 0 in two faults, at 30,000 a second; it made way after 0.7 and 0.9 s |
 
+### Four faults that seemed not to settle
+
+[One run](runs/release-6-under-one-generator.md) of `workloads/slow.json` had a settled p99 of 31 to 82 ms in four faults. We played those four again at 40,000 a second on one
+32-core machine, and read the nodes' histograms in every second. The last two rows have the fix of [bug 3360](bugs/3360-clients-go-back-to-a-distant-gateway.md). All was served, with clean audits.
+
+| data | calm p99 | the leader is 10 ms away | is stopped 50% | a follower is 80 ms away | a gateway is | stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| in memory; does not count | 22.0 | 12.6 | 10.9 | 10.8 | 9.9 | 4.2 |
+| on disk | **41.0** | 10.4 | 9.7 | **165** | **25.8** | 0.2 |
+| on disk | 9.2 | 9.4 | 9.7 | 8.7 | 9.3 | 0.5 |
+| in memory | 7.5 | 8.6 | 8.3 | 8.3 | 7.9 | 0.1 |
+
+**Nothing waits for a distant follower, and no fault leaves a lasting cost.** The 165 ms are from two seconds in which all three sequencers had slow
+fsyncs on their shared disk. The same run had a p99 of 87 ms in a second with no fault, and its slow stretch went on into the gateway's fault. The earlier run kept no such figures, so that the disk caused its
+misses too is only likely. The fix of bug 3360 does not explain the better rows: in no run did a client go back.
+
+The lead moved after 1.6 to 2.1 s. Clients left the distant gateway only after 2.1 to 2.5 s, since the leader needs four rounds of 300 ms, and a
+client probes once a second. If that slips past 3.2 s, the settled p99 is that gateway's 80 ms, which may be the 82 of the earlier run. We tried to report the
+floor of all round trips too, which rises within 400 ms. But a gateway that is slow for only 600 ms would then lose its clients, and a test rightly forbids that.
+
 ## Wrong guesses
 
 - A write's time was the time since the write before it had ended. A late report of that one made it look short, and the floor found

@@ -1,7 +1,7 @@
 # Users' own withdrawals
 
 **Decided:** a withdrawal is a plain promised transfer to the deposit vault, with the data `withdraw`. The record finds it in the final
-block, and credits it once it has seen its promise. [docs/money.md](../docs/money.md#take-ether-off-a-chain) has the result.
+block, and credits it once it has seen its promise. [docs/money.md](../docs/money.md#withdrawals) has the result.
 
 ## The problem
 

@@ -14,12 +14,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/bench"
+	"github.com/keelhaul/keelhaul/internal/testing/bench/load"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
 
 type benchCmd struct {
-	Workload string    `required:"" type:"path" placeholder:"F" help:"The workload file. See docs/workloads.md."`
+	Workload string    `required:"" type:"path" placeholder:"F" help:"The workload file. See workloads/README.md."`
 	Dir      string    `required:"" type:"path" placeholder:"D" help:"The network's directory, as for keelhaul up. The run's history is kept in D/history."`
 	Port     int       `placeholder:"P" help:"The first of up to 100 loopback ports (default: 8545, or those that the network had)."`
 	Seed     *int64    `placeholder:"N" help:"Use this random seed instead of the workload's."`
@@ -120,6 +121,7 @@ func (c *benchCmd) runLocal(ctx context.Context, o bench.Options) (err error) {
 		Binary: c.Program,
 		Genesis: func(g *genesis.Genesis) {
 			o.Workload.Shape(g)
+			load.Fund(o.Workload, g)
 			g.Release = min(g.Release, release)
 		},
 		Tuning: func(t *config.Tuning) {

@@ -145,8 +145,9 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 		fmt.Printf("%s starts without ether. Payouts bring it there, as with keelhaul payout --chain %[1]s.\n", c.Name)
 	}
 	if needsSurety {
-		fmt.Printf("%s gets promises only as far as its surety covers them. Its team pays one with:\n"+
-			"  keelhaul collateral deposit ETHER --surety %[1]s --from CHAIN --key KEY --config %s\n\n", c.Name, s.Dir)
+		fmt.Printf("%s gets promises only as far as its surety covers them. Its team pays one with your signature:\n"+
+			"  keelhaul collateral deposit ETHER --surety %[1]s --from CHAIN --key KEY --config DIR\n"+
+			"docs/rollups.md says how it does that on its own host, and keeps its key.\n\n", c.Name)
 	}
 	if parent.Dir == "" {
 		fmt.Printf("Added %s. Copy the new %s to every host: the chain gets promises once the others can find its node.\n",
@@ -298,7 +299,7 @@ func (c *removeChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 
 func (c *removeChainCmd) closeAndEmpty(ctx context.Context, s *settlementClient) error {
 	if s.Genesis.HasFreeEther() { // No ledger could hold the balances of all addresses.
-		fmt.Printf("This network is for tests, so the balances on %s end with it.\n", c.Name)
+		fmt.Printf("This network is for tests, so no balance on %s moves to the ledger.\n", c.Name)
 		return c.close(ctx, s)
 	}
 	exit := &chainExit{settlementClient: s, name: c.Name, gateways: c.gatewaysOf(s.Network)}

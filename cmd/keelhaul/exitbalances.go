@@ -81,7 +81,7 @@ func (e *chainExit) balancesWithin(ctx context.Context, status *exitStatus, leas
 	losses.add(inContracts, "contracts hold %s, which their users should take out")
 	losses.add(excess(unowned, unexplained), "%s wait in the deposit vault for keelhaul collateral refund")
 	losses.add(unexplained, "%s were burned, or are in contracts or at addresses for which no owner is known")
-	losses.add(excess(sum, most), "the chain shows %s more than it was given, so all balances would be cut alike (docs/money.md)")
+	losses.add(excess(sum, most), "the chain shows %s more than it was given, so all balances would be cut alike")
 	for i := 0; sum.Gt(&most) && i < len(due); i++ {
 		due[i].Balance.MulDivOverflow(&due[i].Balance, &most, &sum)
 	}

@@ -28,7 +28,7 @@ type followCmd struct {
 
 type followRecordCmd struct {
 	Data   string `required:"" type:"path" placeholder:"DIR" help:"The directory in which the oracle keeps the record. It is created if it is missing."`
-	Listen string `default:"127.0.0.1:8645" placeholder:"HOST:PORT" help:"Where the oracle answers JSON-RPC and /status."`
+	Listen string `default:"127.0.0.1:8645" placeholder:"HOST:PORT" help:"Where the oracle answers JSON-RPC and /status (default: ${default})."`
 	archiveFlag
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/textfile"
+	"github.com/keelhaul/keelhaul/internal/testing/bench/load"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
@@ -120,7 +121,11 @@ func (c *initCmd) size(g *genesis.Genesis, tuning *config.Tuning) error {
 		if err != nil {
 			return err
 		}
+		if c.Testing && w.Network.Public {
+			return errors.New("the workload's network is public, so leave out --testing")
+		}
 		w.Shape(g)
+		load.Fund(w, g)
 		rate = config.Rate(w.PeakRate())
 		tuning.MaxAccounts = max(tuning.MaxAccounts, w.Rows())
 	}
@@ -191,7 +196,7 @@ func (c *initCmd) adviceOnOpening() string {
 	case c.Testing:
 		return "Anyone who reaches a node can inject faults, for good. Never open this network to the public.\n"
 	case c.Workload != "":
-		return "Every address has ether, and the limits on clients suit load tests. Never open this network to the public.\n"
+		return "Anyone can get ether, and the limits on clients suit load tests. Never open this network to the public.\n"
 	case len(c.Alloc) == 0:
 		return "No address has ether yet, so nobody can send. List some under alloc in " + config.GenesisFile + ", or use --alloc.\n"
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -64,25 +65,29 @@ type leaveCmd struct {
 	Data string `required:"" type:"existingdir" placeholder:"DIR" help:"The data directory of a stopped node of that chain, or copies/NAME of a member or a backup."`
 	Out  string `required:"" type:"path" placeholder:"DIR" help:"The new directory for geth."`
 
-	LoseChainBlocks bool `help:"Leave even if settlement has later final blocks than --data."`
+	LoseChainBlocks bool `help:"Do not ask settlement whether --data has the last final block. A network that is gone needs this."`
 }
 
-// finalBlockTimeout is how long leave waits for settlement, which may be gone for good.
-const finalBlockTimeout = 3 * time.Second
+// finalBlockTimeout is how long leave waits for settlement.
+const finalBlockTimeout = 6 * time.Second
 
-// finalBlock returns the last final block that the new directory must have, or 0.
-func (c *leaveCmd) finalBlock(ctx context.Context, network *config.Network, chainID uint64) promise.BlockNumber {
+// finalBlock returns the last final block, which the new directory must have, or nil if it need not.
+func (c *leaveCmd) finalBlock(ctx context.Context, network *config.Network, chainID uint64) (*blockstore.ID, error) {
 	if c.LoseChainBlocks {
-		return 0
+		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, finalBlockTimeout)
 	defer cancel()
-	var final struct{ Number hexutil.Uint64 }
-	members := jsonrpc.NewHedgedCaller(finalBlockTimeout/6, network.CallURLs(config.Settlement))
-	if members.Call(ctx, &final, "keelhaul_getFinalBlock", hexutil.Uint64(chainID)) != nil {
-		fmt.Printf("Settlement does not answer, so nothing shows whether %s has the last final block.\n", c.Data)
+	var final struct {
+		Number hexutil.Uint64
+		Hash   common.Hash
 	}
-	return promise.BlockNumber(final.Number)
+	members := jsonrpc.NewHedgedCaller(finalBlockTimeout/12, network.CallURLs(config.Settlement))
+	if err := members.Call(ctx, &final, "keelhaul_getFinalBlock", hexutil.Uint64(chainID)); err != nil {
+		return nil, fmt.Errorf("settlement does not say whether %s has the last final block: %w; try again, or if the network is gone, "+
+			"take the latest directory and add --lose-chain-blocks", c.Data, err)
+	}
+	return &blockstore.ID{Number: promise.BlockNumber(final.Number), Hash: final.Hash}, nil
 }
 
 func (c *leaveCmd) Run(ctx context.Context) error {
@@ -106,7 +111,9 @@ func (c *leaveCmd) Run(ctx context.Context) error {
 	}
 	departure := &moving.Departure{Genesis: g, Chain: chain, From: c.Data, ImportDir: network.ImportDir(c.Name), Program: program, Out: c.Out}
 	departure.Progress = func(reached, last promise.BlockNumber) { fmt.Printf("Executed block %d of %d.\n", reached, last) }
-	departure.Final = c.finalBlock(ctx, network, g.Chains[chain].ChainID)
+	if departure.Final, err = c.finalBlock(ctx, network, g.Chains[chain].ChainID); err != nil {
+		return err
+	}
 	head, err := departure.Run(ctx)
 	if errors.Is(err, moving.ErrBehind) {
 		return fmt.Errorf("%w; stop all of the chain's nodes and take a later directory, or add --lose-chain-blocks", err)

@@ -44,7 +44,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		err = overview.Print(os.Stdout)
 	}
 	if err == nil && !overview.IsHealthy(c.IgnoreCollateral) {
-		err = errors.New("the network has problems; docs/operating.md says what to do about each")
+		err = errors.New("the network has problems; docs/alerts.md says what to do about each")
 	}
 	return err
 }

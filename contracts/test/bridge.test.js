@@ -45,8 +45,8 @@ test('the vectors', async () => {
   for (const { why, receipt } of vectors.invalid) await assert.rejects(verify(receipt), revertsWith(errors[why]), why)
 })
 
-test('it costs the gas that the guide states', async () => {
-  const guide = readFileSync(require.resolve('../../docs/integrating.md'), 'utf8')
+test('it costs the gas that the README states', async () => {
+  const readme = readFileSync(require.resolve('../README.md'), 'utf8')
   const meter = await deploy('Meter', [signer.address])
   const measure = async (legs, hashes) => {
     const { promise } = parseReceipt(vectors.valid[0].receipt)
@@ -65,7 +65,7 @@ test('it costs the gas that the guide states', async () => {
     [16, 8],
   ])
     rows.push(`| ${legs} | ${hashes} | ${(await measure(legs, hashes)).toLocaleString('en-US')} |`)
-  assert.ok(guide.includes(rows.join('\n')), `docs/integrating.md should say\n${rows.join('\n')}`)
+  assert.ok(readme.includes(rows.join('\n')), `contracts/README.md should say\n${rows.join('\n')}`)
   for (const [legs, hashes] of [
     [0, 0],
     [17, 0],

@@ -186,7 +186,7 @@ func (j *judge) checkNonces() {
 }
 
 // mayNotKnowNonce reports whether the recording shows a cause for a refusal without a nonce (G11): a gap or an undecided
-// request around the call, or an earlier leg of its sender that has missed.
+// request around the call, or an earlier leg of its sender that has missed, or that lands only after its deadline and the call.
 func (j *judge) mayNotKnowNonce(h *requestHistory, call Call) bool {
 	const margin = failoverGapMs * time.Millisecond
 	isAround := func(from, until time.Time) bool {
@@ -194,8 +194,10 @@ func (j *judge) mayNotKnowNonce(h *requestHistory, call Call) bool {
 	}
 	hasMissed := func(earlier *requestHistory) bool {
 		return earlier.sender == h.sender && earlier.sent.Before(call.Answered) && slices.ContainsFunc(earlier.txs, func(tx *types.Transaction) bool {
-			_, isIncluded := j.included[tx.Hash()]
-			return !isIncluded
+			at, isIncluded := j.included[tx.Hash()]
+			final := j.finalizedIn[blockID{at.ChainID, at.BlockNumber}]
+			isOverdue := final > earlier.receipt.Promise.Deadline && !j.wasMadeBy(final, call.Sent.Add(-margin))
+			return !isIncluded || isOverdue
 		})
 	}
 	return slices.ContainsFunc(j.gaps, func(g gap) bool { return isAround(g.start, g.start.Add(g.length)) }) ||

@@ -11,7 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 )
 
-// This file has the schedule rules that apply only to the schedule "changes", whose script is in script.go.
+// This file has the schedule rules of the scripts, which are in script.go and final.go.
 
 // outageStart returns the second at which outageAct began. It is not a number if the script did not get so far.
 func (e *evidence) outageStart() float64 {
@@ -42,8 +42,7 @@ func changesBreakNothing(e *evidence) (bool, string) {
 	return len(unexcused) == 0, fmt.Sprintf("%d broken; unexcused misses: %v", e.brokenPromises(), unexcused)
 }
 
-// changesLeaveShortGaps requires that no gap which ended before the outage exceeded singleLossGapMs. The
-// recorder's clients send nothing while one of their requests is held, so their gaps count only if none can have been.
+// changesLeaveShortGaps requires that no gap which ended before the outage exceeded singleLossGapMs.
 func changesLeaveShortGaps(e *evidence) (bool, string) {
 	var longest float64
 	var tooLong []string
@@ -58,23 +57,11 @@ func changesLeaveShortGaps(e *evidence) (bool, string) {
 	}
 	for _, g := range e.findings.gaps {
 		from, to := e.secondOf(g.start), e.secondOf(g.start.Add(g.length))
-		if g.length > singleLossGapMs*time.Millisecond && to < e.outageStart() && !e.mayHoldRequests(from, to) {
+		if g.length > singleLossGapMs*time.Millisecond && to < e.outageStart() {
 			tooLong = append(tooLong, fmt.Sprintf("the recorder's %d ms at %.0f s", g.length.Milliseconds(), from))
 		}
 	}
 	return longest > 0 && len(tooLong) == 0, fmt.Sprintf("gap %.0f ms; too long: %q", longest, tooLong)
-}
-
-// mayHoldRequests reports whether a gateway was paused, or a chain had a fault or a restart, between two seconds of the load.
-func (e *evidence) mayHoldRequests(from, to float64) bool {
-	faults := slices.Clone(e.workload.Faults)
-	for _, aimed := range e.facts.Aimed {
-		faults = append(faults, aimed.fault)
-	}
-	return slices.ContainsFunc(faults, func(f fault) bool {
-		_, isChain := e.chainNamed(f.Target)
-		return (isChain || f.Do == "pause" && strings.HasPrefix(f.Target, "gateway")) && f.At <= to && from <= f.At+f.For
-	})
 }
 
 // refusalsOfService are the reasons that blame the network. The others may be right for a sender whose leg has missed.
@@ -99,11 +86,12 @@ func restartsRefuseNothing(e *evidence) (bool, string) {
 	}
 	for i, second := range e.report.Seconds {
 		node := e.restartingAt(float64(i) + 0.5)
-		_, isChain := e.chainNamed(node)
 		for _, reason := range refusalsOfService {
 			count := second.Refused[reason]
-			mayNameOneBlock := isChain && reason == "unavailable" && float64(count) <= e.workload.NextBlockOnly*float64(second.Offered)
-			if node != "" && count > 0 && !mayNameOneBlock {
+			if _, isChain := e.chainNamed(node); isChain && reason == "unavailable" {
+				count -= second.Outwaited
+			}
+			if node != "" && count > 0 {
 				refused["the bench's "+reason+" for "+node] += count
 			}
 		}
@@ -112,22 +100,25 @@ func restartsRefuseNothing(e *evidence) (bool, string) {
 }
 
 // hasLostItsBlocks reports whether a call's request has a leg on a chain that is restarting, and names a maxBlocksAhead
-// whose last block had closed before the answer.
+// whose last block had closed on one of its chains before the answer.
 func (e *evidence) hasLostItsBlocks(call Call, restarting string) bool {
 	const cutoffMs = 320 // A block closes this long before its seal.
 	request := e.recording.Requests[call.Request]
-	chain, isChain := e.chainNamed(restarting)
-	if !isChain || request.MaxBlocksAhead == 0 {
-		return false
-	}
-	lastClosedAt := func(t time.Time) number {
-		return (number(t.UnixMilli()) + cutoffMs - e.recording.Network.GenesisTimeMs - chain.OffsetMs) / chain.SlotMs
-	}
-	return lastClosedAt(call.Answered) >= lastClosedAt(call.Sent)+request.MaxBlocksAhead &&
-		slices.ContainsFunc(request.Txs, func(raw hexutil.Bytes) bool {
+	isHeld, hasClosed := false, false
+	for _, chain := range e.recording.Network.Chains {
+		isOnChain := func(raw hexutil.Bytes) bool {
 			var tx types.Transaction
 			return tx.UnmarshalBinary(raw) == nil && uint64(chain.ChainID) == tx.ChainId().Uint64()
-		})
+		}
+		lastClosedAt := func(t time.Time) number {
+			return (number(t.UnixMilli()) + cutoffMs - e.recording.Network.GenesisTimeMs - chain.OffsetMs) / chain.SlotMs
+		}
+		if slices.ContainsFunc(request.Txs, isOnChain) {
+			isHeld = isHeld || chain.Name == restarting
+			hasClosed = hasClosed || lastClosedAt(call.Answered) >= lastClosedAt(call.Sent)+request.MaxBlocksAhead
+		}
+	}
+	return request.MaxBlocksAhead > 0 && isHeld && hasClosed
 }
 
 func (e *evidence) chainNamed(name string) (_ Chain, exists bool) {

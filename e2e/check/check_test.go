@@ -97,6 +97,7 @@ func recordFaults(t *testing.T, keys ...string) *Recording {
 	}
 	awaitAnswer(methodNonce, "0x")
 	awaitAnswer(methodLookup, "stage")
+	awaitAnswer(methodOpen, "signature")
 	harness.Eventually(t, "a payout is spent once it is final", func() (err error) {
 		r.locked(func() {
 			if !slices.ContainsFunc(r.recording.Spends, r.recording.isFinalAndPromised) {
@@ -139,9 +140,11 @@ func TestAPublicNetworkKeepsItsGuarantees(t *testing.T) {
 	for range 12 {
 		keys = append(keys, hexutil.Encode(crypto.FromECDSA(newKey())))
 	}
-	if f := judgeRecording(recordFaults(t, keys...), Faults{}); len(f.violations) > 0 {
-		t.Error(f)
+	r := recordFaults(t, keys...)
+	if f := judgeRecording(r, Faults{}); len(f.violations) > 0 {
+		t.Fatal(f)
 	}
+	expectViolations(t, r, featureDoctorings)
 }
 
 // expectViolations checks that each edit of a recording violates a rule which the recording itself keeps.

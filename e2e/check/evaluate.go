@@ -53,7 +53,11 @@ type scheduleRule struct {
 	auditRules   []string
 }
 
-var onlyChanges = []string{"changes"}
+var (
+	onlyChanges = []string{"changes"}
+	onlyFinal   = []string{"final"}
+	onlyScripts = []string{"changes", "final"}
+)
 
 var scheduleRules = []scheduleRule{
 	{text: "G7 receipts verify", checkerRules: []rule{validReceipts}, auditRules: []string{"every answer"}},
@@ -107,7 +111,7 @@ var scheduleRules = []scheduleRule{
 	{text: "G23 no node dies unless it is killed", check: noNodeDies},
 	{
 		text:  "G22 service is back within 3 s of an outage",
-		only:  []string{"outages", "restarts", "changes"},
+		only:  []string{"outages", "restarts", "changes", "final"},
 		check: outagesEnd,
 	},
 	{
@@ -127,13 +131,13 @@ var scheduleRules = []scheduleRule{
 		check: allAimedKillsHappened,
 	},
 	{text: "G26, G28, G30, G31 only a lone chain's fault breaks promises", only: onlyChanges, check: changesBreakNothing},
-	{text: "G18, G20, G31 no change or single loss leaves a gap over 500 ms", only: onlyChanges, check: changesLeaveShortGaps},
+	{text: "G18, G20, G31 no change or single loss leaves a gap over 500 ms", only: onlyScripts, check: changesLeaveShortGaps},
 	{text: "G30 a rolling restart refuses no request", only: onlyChanges, check: restartsRefuseNothing},
-	{text: "G30, G31, G46 the whole script was carried out under load", only: onlyChanges, check: scriptWasPlayed},
+	{text: "G30, G31, G46 the whole script was carried out under load", only: onlyScripts, check: scriptWasPlayed},
 	{text: "G46 only a chain that has left is unknown", only: onlyChanges, checkerRules: []rule{knownChains}},
 	{
 		text:         "G50 a payout is paid once, and can be spent",
-		only:         onlyChanges,
+		only:         onlyScripts,
 		checkerRules: []rule{payoutsOnce, payoutsSpent},
 	},
 	{
@@ -142,8 +146,14 @@ var scheduleRules = []scheduleRule{
 		checkerRules: []rule{etherConserved, chainsConserve},
 		auditRules:   []string{"a chain neither"},
 	},
-	{text: "G53 the stream has no holes", only: onlyChanges, checkerRules: []rule{wholeStream}},
-	{text: "G54 promises are found, and statements add up", only: onlyChanges, checkerRules: []rule{promisesFound}},
+	{text: "G53 the stream has no holes", only: onlyScripts, checkerRules: []rule{wholeStream}},
+	{text: "G54 promises are found, and statements add up", only: onlyScripts, checkerRules: []rule{promisesFound}},
+	{text: "G22, G26, G28 only the halt of a whole chain breaks promises", only: onlyFinal, check: onlyTheHaltBreaks},
+	{text: "G10, G12 a higher fee replaces a waiting request", only: onlyFinal, checkerRules: []rule{replacedOnce}},
+	{text: "G50, G51 a withdrawal is credited once", only: onlyFinal, checkerRules: []rule{withdrawnOnce, etherConserved}},
+	{text: "G11, G54 open promises are all listed", only: onlyFinal, checkerRules: []rule{openPromises}},
+	{text: "G60 early results are final, or taken back", only: onlyFinal, checkerRules: []rule{earlyIsFinal, resultsStream}},
+	{text: "G61 a tried leg succeeds", only: onlyFinal, checkerRules: []rule{triedSucceeds, revertIsTrue, evmLeavesTrace}},
 	{text: "G41 p99 is under 15 ms in the 10 s before the faults", check: calmPhaseIsFast},
 	{text: "every fault was injected, and neither judge found a violation", check: runIsComplete},
 }

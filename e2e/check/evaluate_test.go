@@ -42,7 +42,7 @@ func passingEvidence(t *testing.T, name string) *evidence {
 	w, _, err := found[0].readWorkload()
 	must(t, err)
 	f := newFindings()
-	for _, c := range slices.Concat(judgeRules, extendedJudgeRules) {
+	for _, c := range slices.Concat(judgeRules, extendedJudgeRules, finalJudgeRules) {
 		for _, r := range c.checker {
 			f.tested[r] = 1
 		}
@@ -84,6 +84,8 @@ func passingEvidence(t *testing.T, name string) *evidence {
 		f.gaps = append(f.gaps, gapAt(82.3, 4000), gapAt(132, 3000))
 	case "changes":
 		addPassingScript(e)
+	case "final":
+		addPassingFinal(e)
 	}
 	return e
 }
@@ -265,9 +267,10 @@ func TestEvidenceAtTheLimitsPasses(t *testing.T) {
 
 func TestDoctoredEvidenceFailsEachScheduleRule(t *testing.T) {
 	covered := map[string]bool{}
-	changes, err := findSchedules(onlyChanges)
+	scripts, err := findSchedules(onlyScripts)
 	must(t, err)
-	ofJudges := append(judgeRuleEdits(judgeRules, schedules), judgeRuleEdits(extendedJudgeRules, changes)...)
+	ofJudges := slices.Concat(judgeRuleEdits(judgeRules, schedules), judgeRuleEdits(extendedJudgeRules, scripts[:1]),
+		judgeRuleEdits(finalJudgeRules, scripts[1:]))
 	for _, c := range slices.Concat(failingEdits, failingChanges, ofJudges) {
 		for _, edit := range c.edits {
 			e := passingEvidence(t, c.schedule)

@@ -50,9 +50,10 @@ type benchReport struct {
 
 // A benchSecond holds the bench's figures for one second of the load.
 type benchSecond struct {
-	GapMs   float64        `json:"gapMs"` // is the longest gap between receipts that began in it
-	Offered int            `json:"offered"`
-	Refused map[string]int `json:"refused"` // counts its valid requests by the reason for their refusal
+	GapMs float64 `json:"gapMs"` // is the longest gap between receipts that began in it
+	// Outwaited counts those that got unavailable after their only block had closed.
+	Outwaited int            `json:"outwaited"`
+	Refused   map[string]int `json:"refused"` // counts its valid requests by the reason for their refusal
 }
 
 // A miss stands for the legs that missed their blocks on one chain, among the requests that were first sent between two
@@ -105,6 +106,16 @@ func loadEvidence(dir string, s schedule) (*evidence, error) {
 		return nil, err
 	}
 	e.findings = judgeRecording(e.recording, Faults{Outages: s.outages})
+	if s.isPublic {
+		var evm EVMRecording
+		text, err := os.ReadFile(filepath.Join(dir, evmRecordingFile))
+		if err := errors.Join(err, json.Unmarshal(text, &evm)); err != nil {
+			return nil, err
+		}
+		found := judgeEVM(&evm)
+		fmt.Print(found)
+		e.findings.merge(found)
+	}
 	e.recorderMisses, err = e.findRecorderMisses()
 	return e, err
 }

@@ -131,18 +131,13 @@ type evmRecorder struct {
 // newEVMRecorder deploys the counters, and pays the senders, from the account of a key.
 func newEVMRecorder(ctx context.Context, gateways []string, key *ecdsa.PrivateKey, senders int) (*evmRecorder, error) {
 	r := &evmRecorder{gateways: gateways}
-	network, err := await[struct {
-		Chains []struct {
-			Chain
-			Engine string
-		}
-	}](ctx, gateways, "keelhaul_network")
+	network, err := await[Network](ctx, gateways, "keelhaul_network")
 	for range senders {
 		r.keys = append(r.keys, newKey())
 	}
 	for _, chain := range network.Chains {
-		if chain.Engine == "evm" && err == nil {
-			r.Chains = append(r.Chains, &EVMChain{Chain: chain.Chain})
+		if chain.isEVM() && err == nil {
+			r.Chains = append(r.Chains, &EVMChain{Chain: chain})
 			err = r.prepare(ctx, r.Chains[len(r.Chains)-1], key)
 		}
 	}

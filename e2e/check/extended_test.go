@@ -134,3 +134,31 @@ func showPayoutsAs(r *Recording, status string) {
 		}
 	}
 }
+
+// featureDoctorings lists the edits of the withdrawals, the replacements and the open promises of a public network.
+var featureDoctorings = []doctoring{
+	{"a withdrawal is credited in part", withdrawnOnce, func(r *Recording) {
+		for _, p := range r.Payments {
+			p.Paid.ToInt().Sub(p.Paid.ToInt(), common.Big1)
+		}
+	}},
+	{"a replaced request has a promise too", replacedOnce, func(r *Recording) {
+		for i, replacement := range r.Replacements {
+			r.Replacements[i].Waiting = replacement.Higher
+			r.Requests[replacement.Higher].Blocks = []BlockRange{{}}
+		}
+	}},
+	{"a replaced request gets another reason", replacedOnce, func(r *Recording) {
+		for _, replacement := range r.Replacements {
+			late := r.End.Add(collectTimeout)
+			r.Calls = append(r.Calls, Call{Request: replacement.Waiting, Method: methodPromise, Sent: late, Answered: late, Refusal: refusalFor("too_early")})
+		}
+	}},
+	{"an open promise is left out", openPromises, func(r *Recording) {
+		for i, call := range r.Calls {
+			if call.Method == methodOpen {
+				r.Calls[i].Result = []byte(`{"receipts": []}`)
+			}
+		}
+	}},
+}

@@ -37,10 +37,13 @@ const (
 	knownChains             rule = "only a chain that has left is unknown (G46)"
 	payoutsOnce             rule = "a payout is credited once or returned, and a forged or replayed one moves nothing (G50)"
 	payoutsSpent            rule = "a payout can be spent, and not a wei more (G50)"
-	etherConserved          rule = "a balance in the ledger is its penalties less its payouts (G51)"
+	etherConserved          rule = "a balance in the ledger is its penalties and withdrawals less its payouts (G51)"
 	chainsConserve          rule = "a chain's accounts gain exactly its payouts (G51)"
 	wholeStream             rule = "the stream gives each promise once and in order (G53)"
 	promisesFound           rule = "a leg's hash finds its promise, and a statement is complete and adds up (G54)"
+	withdrawnOnce           rule = "a withdrawal is credited once (G51)"
+	replacedOnce            rule = "a request that a higher fee has replaced gets nonce_too_low, and no promise (G10, G12, G49)"
+	openPromises            rule = "a sender's open promises have each of its receipts without a verdict (G54)"
 	// completeRecording checks no guarantee itself. It keeps the other rules from passing for lack of evidence.
 	completeRecording rule = "the recording is complete"
 )
@@ -68,6 +71,16 @@ func (f *findings) expect(r rule, ok bool, format string, args ...any) {
 	f.tested[r]++
 	if !ok {
 		f.violations[r] = append(f.violations[r], fmt.Sprintf(format, args...))
+	}
+}
+
+// merge adds the tests and the violations of other findings.
+func (f *findings) merge(other *findings) {
+	for r, count := range other.tested {
+		f.tested[r] += count
+	}
+	for r, violations := range other.violations {
+		f.violations[r] = append(f.violations[r], violations...)
 	}
 }
 
@@ -108,6 +121,8 @@ type requestHistory struct {
 	delivered time.Time
 	// verdict is "honored" or "broken", as checkVerdicts works it out from the blocks.
 	verdict string
+	// due is the settlement block in which it must be judged.
+	due number
 }
 
 // An account is a sender on one chain.
@@ -133,8 +148,9 @@ type judge struct {
 	promised []*requestHistory // holds the requests that have a receipt, by sequence number
 	chains   map[number]Chain  // is keyed by chain ID
 
-	credits   []credit                           // are the payouts that the final blocks list
-	penalties map[common.Address][]listedVerdict // holds the broken promises of each beneficiary
+	credits     []credit                           // are the payouts that the final blocks list
+	penalties   map[common.Address][]listedVerdict // holds the broken promises of each beneficiary
+	withdrawals map[common.Address][]withdrawal    // is keyed by the sender
 
 	// checkHistory fills the remaining fields.
 	settlementBlocks []SettlementBlock
@@ -159,7 +175,10 @@ func judgeRecording(recording *Recording, faults Faults) *findings {
 	j.credits = j.finalCredits()
 	j.checkInclusions()
 	j.checkNonces()
+	j.findWithdrawals()
 	j.checkVerdicts()
+	j.checkReplacements()
+	j.checkOpenPromises()
 	j.checkUnknownChains()
 	j.checkPayouts()
 	j.checkSupplies()
@@ -215,9 +234,15 @@ func (j *judge) buildHistories() {
 		len(j.Calls), len(j.Requests), timeOfDay(j.Start), timeOfDay(j.End), outcomes)
 }
 
-// fee returns what a transaction pays for its gas. The chains charge for the whole gas limit.
+// fee returns what a transaction pays for its gas. A simulated chain charges for the whole gas limit, and on an EVM
+// chain the senders use up theirs.
 func (j *judge) fee(tx *types.Transaction) *big.Int {
-	baseFee := uint64(j.chains[number(tx.ChainId().Uint64())].BaseFee)
+	const evmBaseFee = 7
+	chain := j.chains[number(tx.ChainId().Uint64())]
+	baseFee := uint64(chain.BaseFee)
+	if chain.isEVM() {
+		baseFee = evmBaseFee
+	}
 	gasPrice := min(tx.GasFeeCap().Uint64(), baseFee+tx.GasTipCap().Uint64())
 	return new(big.Int).SetUint64(tx.Gas() * gasPrice)
 }

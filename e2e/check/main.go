@@ -2,8 +2,8 @@
 // records all that those clients send and receive, and checks the recording against docs/guarantees.md.
 //
 // The checker keeps two invariants. It imports none of Keelhaul's packages, and takes the protocol from docs/api.md and
-// docs/record.md alone, so that a mistake in the nodes' code cannot hide itself here. And missing evidence counts as a
-// violation.
+// the record's specification alone, so that a mistake in the nodes' code cannot hide itself here. And missing evidence
+// counts as a violation.
 //
 // `check run` makes a recording and judges it, and `check judge` judges a saved recording:
 //
@@ -13,7 +13,7 @@
 //   - judge.go lists the rules, each with the guarantee that it checks. answers.go, blocks.go, verdicts.go and
 //     deaths.go apply the rules, and receipt.go verifies receipts. resends.go asks again about old requests.
 //   - In an extended run, payee.go takes and spends payouts, and payouts.go judges them. supply.go, stream.go and
-//     statements.go each record and judge one more guarantee.
+//     statements.go each record and judge one more guarantee. features.go has withdrawals, replacements and open promises.
 //
 // `check evm` does the same for the results of EVM chains: evm.go records, and evmjudge.go judges.
 //
@@ -24,6 +24,7 @@
 //   - play.go runs a schedule, and aimed_faults.go injects the faults that depend on the network's state.
 //     replay.go replays the record at the end.
 //   - script.go lists the acts of the schedule "changes", operator.go carries them out, and changes.go has its rules.
+//   - final.go has the script of the schedule "final". host.go and partition.go run and harm its public network.
 //   - evidence.go reads what a run left, and evaluate.go has the schedule rules and their limits.
 package main
 

@@ -88,19 +88,20 @@ func (p *player) awaitNodes(condition func([]node) error) error {
 // awaitReady waits until every node is ready.
 func (p *player) awaitReady() error {
 	return p.awaitNodes(func(nodes []node) error {
-		if i := slices.IndexFunc(nodes, func(n node) bool { return !n.status().Ready }); i >= 0 {
+		if i := slices.IndexFunc(nodes, func(n node) bool { return n.Role != engineRole && !n.status().Ready }); i >= 0 {
 			return fmt.Errorf("%s is not ready", nodes[i].Name)
 		}
 		return nil
 	})
 }
 
-// find returns the node that a target stands for: a name, "leader" or settlementLeader.
+// find returns the node that a target stands for: a name, "leader", "follower" or settlementLeader.
 func (p *player) find(target string) (found node, err error) {
 	leaderOf := map[string]string{"leader": "sequencer", settlementLeader: "settlement"}[target]
 	err = p.awaitNodes(func(nodes []node) error {
 		for _, found = range nodes {
-			if found.Name == target || (found.Role == leaderOf && found.status().Leader) {
+			isFollower := target == "follower" && found.Role == "sequencer" && !found.status().Leader
+			if found.Name == target || isFollower || (found.Role == leaderOf && found.status().Leader) {
 				return nil
 			}
 		}
@@ -134,7 +135,7 @@ func run(program string, args ...string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
 	defer cancel()
 	if output, err := exec.CommandContext(ctx, program, args...).CombinedOutput(); err != nil {
-		return fmt.Errorf("keelhaul %s: %w: %s", strings.Join(args, " "), err, output)
+		return fmt.Errorf("%s %s: %w: %s", filepath.Base(program), strings.Join(args, " "), err, output)
 	}
 	return nil
 }
@@ -175,7 +176,7 @@ func cutOff(target, role string, seconds float64) step {
 
 // awaitHealth waits until `keelhaul status` finds no problem.
 func (p *player) awaitHealth() error {
-	return run(p.installed(), "status", "--dir", p.networkDir, "--wait=1m", "--ignore-collateral")
+	return run(p.installed(), "status", "--config", p.configDir(), "--wait=1m", "--ignore-collateral")
 }
 
 // restart returns the step that restarts a node as the runbook does: with SIGTERM, and a wait until the network has no

@@ -33,7 +33,7 @@ func (s *sender) takePayouts(ctx, sending context.Context) {
 		}
 		amount := new(big.Int).Div(ledger.Balance.ToInt(), big.NewInt(payoutDivisor))
 		amount.Add(amount, common.Big1)
-		if len(s.fundedKeys) > 0 { // On a public network, a small part would not pay for the gas of its spending.
+		if s.isPublic() { // On a public network, a small part would not pay for the gas of its spending.
 			amount = ledger.Balance.ToInt()
 		}
 		var round sync.WaitGroup
@@ -63,6 +63,9 @@ type signedPayout struct {
 // signPayout signs a payout of the sender's balance to a new address on a random chain, and adds it to the recording.
 func (s *sender) signPayout(key *ecdsa.PrivateKey, nonce number, amount *big.Int) signedPayout {
 	p := signedPayout{chain: pick(s.presentChains()), payee: newSender(s.recorder, newKey(), rand.N(len(s.Gateways)), s.tasks)}
+	if p.chain.isEVM() { // It takes only whole gwei.
+		amount = new(big.Int).Sub(amount, new(big.Int).Mod(amount, big.NewInt(params.GWei)))
+	}
 	p.Payout = Payout{s.address, nonce, p.chain.ChainID, p.payee.address, (*hexutil.Big)(amount), nil}
 	p.Signature, _ = crypto.Sign(p.digest(s.domain), key) // The key and the digest are valid.
 	p.Signature[crypto.RecoveryIDOffset] += signatureVBase

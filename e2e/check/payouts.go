@@ -76,6 +76,7 @@ func (j *judge) finalCredits() (credits []credit) {
 					Amount         *big.Int
 					Signature      []byte
 				}
+				Later []rlp.RawValue `rlp:"tail"` // has the block's withdrawals, and the operator
 			}
 			err := rlp.DecodeBytes(header.Payments, &payments)
 			j.expect(completeRecording, err == nil, "the payments of %+v: %v", header, err)
@@ -208,7 +209,7 @@ func (j *judge) checkLedgerAccounts(byAccount map[common.Address][]*payoutHistor
 		isEachOnce := len(nonces) == int(ledger.Nonce) && len(slices.Compact(slices.Clone(nonces))) == len(nonces)
 		j.expect(payoutsOnce, isCurrent && isEachOnce, "%s has the nonce %d at %s, and payouts took %v; current: %t",
 			ledger.Address, ledger.Nonce, timeOfDay(ledger.Asked), nonces, isCurrent)
-		left := new(big.Int).Sub(j.penaltiesUpTo(ledger.Address, ledger.SettlementBlock), paidOut)
+		left := new(big.Int).Sub(j.creditsUpTo(ledger.Address, ledger.SettlementBlock), paidOut)
 		j.expect(etherConserved, paidOut.Cmp(ledger.PaidOut.ToInt()) == 0 && left.Cmp(ledger.Balance.ToInt()) == 0,
 			"at settlement block %d, %s has %v after payouts of %v, and not %v after %v", ledger.SettlementBlock,
 			ledger.Address, ledger.Balance.ToInt(), ledger.PaidOut.ToInt(), left, paidOut)

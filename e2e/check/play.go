@@ -49,7 +49,11 @@ func (c *playCmd) Run() error {
 			networkDir:  filepath.Join(out, s.directory),
 			facts:       runFacts{Aimed: []aimedFault{}, RecorderExit: notRun, ReplayExit: notRun},
 		}
-		if err := p.play(); err != nil {
+		play := p.play
+		if s.isPublic && !isInNewNamespace() {
+			play = func() error { return c.playInNamespace(s.name) }
+		}
+		if err := play(); err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", s.name, err))
 		}
 	}
@@ -76,6 +80,8 @@ type player struct {
 	firstPort   int
 	outDir      string
 	networkDir  string
+	host        *host      // runs the nodes of a public network
+	keys        []string   // have ether on a public network
 	start       time.Time  // is when the load started
 	aimedMu     sync.Mutex // guards facts.Aimed. Each other field of facts is written by one goroutine only.
 	facts       runFacts
@@ -98,10 +104,19 @@ func (p *player) play() error {
 	if err := os.WriteFile(workloadPath, text, 0o666); err != nil {
 		return err
 	}
-	if err := p.configure(workloadPath); err != nil {
+	if err := errors.Join(p.install(p.firstProgram()), p.configure(workloadPath)); err != nil {
 		return err
 	}
-	runErr := p.runBench(w, workloadPath)
+	var runErr error
+	if p.isPublic {
+		runErr = p.startHost()
+	}
+	if runErr == nil {
+		runErr = p.runBench(w, workloadPath)
+	}
+	if p.host != nil {
+		p.host.stop()
+	}
 	p.facts.Recycling = p.recyclingNodes()
 	factsErr := writeJSON(filepath.Join(p.outDir, factsFile), p.facts)
 	logsErr := os.Rename(filepath.Join(p.networkDir, logsDirectory), filepath.Join(p.outDir, logsDirectory))
@@ -133,7 +148,12 @@ func (p *player) loadArgs(workloadPath string) []string {
 // configure writes the network's configuration, with the schedule's changes.
 func (p *player) configure(workloadPath string) error {
 	port := strconv.Itoa(p.firstPort)
-	args := append([]string{"init", "--dir", p.configDir(), "--testing", "--port", port}, p.loadArgs(workloadPath)...)
+	args := append([]string{"init", "--dir", p.configDir(), "--port", port}, p.loadArgs(workloadPath)...)
+	if p.isPublic {
+		args = append(args, p.publicFlags()...)
+	} else {
+		args = append(args, "--testing")
+	}
 	for _, role := range roles {
 		args = append(args, "--"+role.flag+"=127.0.0.1"+strings.Repeat(",127.0.0.1", role.count-1))
 	}
@@ -186,10 +206,9 @@ func (p *player) runBench(w workload, workloadPath string) error {
 	defer saved.Close()
 	report := filepath.Join(p.outDir, benchReportFile)
 	args := append([]string{"bench", "--dir", p.networkDir, "--report", report}, p.loadArgs(workloadPath)...)
-	if p.isScripted {
-		if err := p.install(p.firstProgram()); err != nil {
-			return err
-		}
+	if p.isPublic {
+		args = append(args, "--config", p.configDir())
+	} else if p.isScripted {
 		args = append(args, "--program", p.installed())
 	}
 	bench := exec.Command(p.keelhaul, args...)
@@ -220,7 +239,7 @@ func (p *player) followBench(bench *os.Process, output *bufio.Reader, w workload
 	var tasks sync.WaitGroup
 	loading, endLoad := context.WithCancel(context.Background())
 	defer endLoad()
-	var startErr, recordErr, injectErr, pauseErr, replayErr error
+	var startErr, recordErr, evmErr, injectErr, pauseErr, replayErr error
 	for {
 		line, err := output.ReadString('\n')
 		if err != nil {
@@ -235,6 +254,9 @@ func (p *player) followBench(bench *os.Process, output *bufio.Reader, w workload
 			tasks.Go(func() { recordErr = p.runRecorder(loading, w) })
 			if p.isScripted {
 				tasks.Go(func() { p.keepArchive(loading) })
+			}
+			if p.isPublic {
+				tasks.Go(func() { evmErr = p.runEVMClients(loading) })
 			}
 			tasks.Go(func() {
 				injectErr = p.injectAimedFaults(p)
@@ -253,7 +275,7 @@ func (p *player) followBench(bench *os.Process, output *bufio.Reader, w workload
 		}
 	}
 	tasks.Wait()
-	return errors.Join(startErr, recordErr, injectErr, pauseErr, replayErr)
+	return errors.Join(startErr, recordErr, evmErr, injectErr, pauseErr, replayErr)
 }
 
 // runRecorder runs `check run` from the start of the load until a second before its end, or until the context
@@ -281,6 +303,9 @@ func (p *player) runRecorder(loading context.Context, w workload) error {
 	if p.isScripted {
 		args = append(args, "--chains", strings.Join(p.urls("chains"), ","))
 	}
+	if p.isPublic {
+		args = append(args, "--keys", strings.Join(p.keys[1:], ","))
+	}
 	recorder := exec.Command(self, args...)
 	recorder.Stdout = output
 	recorder.Stderr = output
@@ -297,6 +322,9 @@ func (p *player) runRecorder(loading context.Context, w workload) error {
 func (p *player) urls(flag string) (urls []string) {
 	port := p.firstPort
 	for _, role := range roles {
+		if role.flag == "chains" && p.isPublic {
+			role.count++ // It has evmChain too.
+		}
 		for range role.count {
 			if role.flag == flag {
 				urls = append(urls, fmt.Sprintf("http://127.0.0.1:%d", port))

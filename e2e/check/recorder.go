@@ -29,6 +29,7 @@ const collectTimeout = 2 * time.Minute
 type recorder struct {
 	Addresses
 	domain          apitypes.TypedDataDomain
+	genesisTimeMs   number
 	firstBlock      number             // is the first settlement block that the readers read
 	hasQuote        atomic.Bool        // is set once a gateway has given a quote
 	hasWaitFor      bool               // is true if every gateway knew that option at the start
@@ -60,13 +61,14 @@ func newRecorder(ctx context.Context, a Addresses) (*recorder, error) {
 		return err != nil || !bytes.Contains(api, []byte(`"waitFor"`))
 	}
 	return &recorder{
-		hasWaitFor: !slices.ContainsFunc(a.Gateways, lacksWaitFor),
-		Addresses:  a,
-		recipients: recipients,
-		domain:     network.Domain,
-		firstBlock: latest.Number + 1,
-		own:        map[common.Hash]bool{},
-		lastRead:   map[string]number{},
+		hasWaitFor:    !slices.ContainsFunc(a.Gateways, lacksWaitFor),
+		Addresses:     a,
+		recipients:    recipients,
+		domain:        network.Domain,
+		genesisTimeMs: network.GenesisTimeMs,
+		firstBlock:    latest.Number + 1,
+		own:           map[common.Hash]bool{},
+		lastRead:      map[string]number{},
 		recording: Recording{
 			Network:    network,
 			Settlement: map[string][]SettlementBlock{},
@@ -116,13 +118,24 @@ func (r *recorder) run(sending context.Context, rate int) *Recording {
 	r.startReaders(ctx, &readers)
 	r.recording.Start = time.Now()
 	keys := r.fundedKeys
-	for len(r.fundedKeys) == 0 && len(keys) < max(1, rate/requestsPerSender) {
+	for !r.isPublic() && len(keys) < max(1, rate/requestsPerSender) {
 		keys = append(keys, newKey())
+	}
+	// An extended run has a steady sender for each chain at each gateway, unless that would take most of its keys.
+	chains, steady := r.presentChains(), 0
+	if pairs := len(chains) * len(r.Gateways); r.isExtended() && len(keys) >= 2*pairs {
+		for steady = pairs; !r.isPublic() && pairs > 0; pairs-- {
+			keys = append(keys, newKey())
+		}
 	}
 	senders := make([]*sender, len(keys))
 	for i := range senders {
 		senders[i] = newSender(r, keys[i], i, &clients)
-		clients.Go(func() { senders[i].run(ctx, sending) })
+		if i < steady {
+			clients.Go(func() { senders[i].runSteadily(ctx, sending, chains[i/len(r.Gateways)]) })
+		} else {
+			clients.Go(func() { senders[i].run(ctx, sending) })
+		}
 	}
 	<-sending.Done()
 	r.recording.End = time.Now()

@@ -33,13 +33,14 @@ type Recording struct {
 	Unfinished []string  // describes the evidence that could not be collected
 
 	// Only an extended run has the remaining fields.
-	Payouts     []Payout
-	PayoutCalls []Call // have an index into Payouts as their Request
-	Spends      []Spend
-	Ledger      []LedgerAccount
-	Supplies    []Supply
-	Statements  []Statement // were read after the last verdict
-	Stream      Stream
+	Payouts      []Payout
+	PayoutCalls  []Call // have an index into Payouts as their Request
+	Spends       []Spend
+	Ledger       []LedgerAccount
+	Supplies     []Supply
+	Statements   []Statement // were read after the last verdict
+	Stream       Stream
+	Replacements []Replacement
 }
 
 // Network is the answer of keelhaul_network. In a recording, Signers and Chains have all that were listed at any time.
@@ -61,10 +62,12 @@ type RetiredSigner struct {
 
 // A Chain is one of the rollups.
 type Chain struct {
-	Name                       string
+	Name, Engine               string
 	ChainID, GasLimit, BaseFee number
 	OffsetMs, SlotMs           number
 }
+
+func (c Chain) isEVM() bool { return c.Engine == "evm" }
 
 // A Request is the parameter of keelhaul_promise.
 type Request struct {
@@ -74,6 +77,7 @@ type Request struct {
 	Penalty        number          `json:"penalty,omitzero"`
 	Beneficiary    common.Address  `json:"beneficiary,omitzero"`
 	WaitFor        string          `json:"waitFor,omitzero"`
+	Blocks         []BlockRange    `json:"blocks,omitzero"`
 }
 
 // The methods that a Call can have.
@@ -82,7 +86,8 @@ const (
 	methodReceipt = "keelhaul_getReceipt"
 	methodVerdict = "keelhaul_getVerdict"
 	methodLookup  = "keelhaul_getTransactionStatus"
-	methodNonce   = "eth_getTransactionCount" // asks for the pending nonce of the account of the request's first leg
+	methodOpen    = "keelhaul_getOpenPromises" // asks about the request's sender
+	methodNonce   = "eth_getTransactionCount"  // asks for the pending nonce of the account of the request's first leg
 )
 
 // A Call is one JSON-RPC call about a request. A call with neither a Result nor a Refusal got no answer.
@@ -150,9 +155,9 @@ type Leg struct {
 
 // A SettlementBlock is the answer of keelhaul_getSettlementBlock.
 type SettlementBlock struct {
-	Number, FirstSequence, StatementCount number
-	Hash, ParentHash                      common.Hash
-	RollupBlocks                          []Header
+	Number, TimeMs, FirstSequence, StatementCount number
+	Hash, ParentHash                              common.Hash
+	RollupBlocks                                  []Header
 }
 
 // A Header describes a chain's block as settlement shows it.

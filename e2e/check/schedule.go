@@ -28,6 +28,8 @@ type schedule struct {
 	// isScripted is set if the aimed faults are a script, which upgrades the nodes. The load then ends with the script,
 	// and the recorder's run is extended.
 	isScripted bool
+	// isPublic is set if the network is public. The player then runs its nodes, and the clients of `check evm` too.
+	isPublic bool
 }
 
 // schedules lists every schedule for one machine. The numbers are seconds from the start of the load.
@@ -65,6 +67,16 @@ var schedules = []schedule{
 		genesis:           map[string]int{"claimWindow": 60},
 		isScripted:        true,
 	},
+	{
+		name:              "final",
+		directory:         "net",
+		injectAimedFaults: func(p *player) error { return p.playFinal(16) },
+		outages:           1,
+		tuning:            map[string]int{"retain_mib": 256},
+		genesis:           map[string]int{"claimWindow": 60},
+		isScripted:        true,
+		isPublic:          true,
+	},
 }
 
 // findSchedules returns the schedules with the given names, or all schedules if no name is given.
@@ -76,21 +88,19 @@ func findSchedules(names []string) ([]schedule, error) {
 	for _, name := range names {
 		i := slices.IndexFunc(schedules, func(s schedule) bool { return s.name == name })
 		if i < 0 {
-			return nil, fmt.Errorf("no schedule is named %q; use single, combined, outages, restarts or changes", name)
+			return nil, fmt.Errorf("no schedule is named %q; use single, combined, outages, restarts, changes or final", name)
 		}
 		found = append(found, schedules[i])
 	}
 	return found, nil
 }
 
-// A workload is the part of a workload file that the checker needs. docs/workloads.md describes the format.
+// A workload is the part of a workload file that the checker needs. workloads/README.md describes the format.
 type workload struct {
 	Phases []struct {
 		Seconds float64 `json:"seconds"`
 	} `json:"phases"`
 	Faults []fault `json:"faults"`
-	// NextBlockOnly is the share of the requests that accept only the first open block.
-	NextBlockOnly float64 `json:"nextBlockOnly"`
 }
 
 // A fault is one injected failure. At is in seconds from the start of the load, and For is its length in seconds.
@@ -114,6 +124,7 @@ func (s schedule) readWorkload() (w workload, text []byte, err error) {
 const (
 	factsFile          = "facts.json"     // holds the runFacts
 	recordingFile      = "record.json.gz" // holds the Recording
+	evmRecordingFile   = "evm.json"       // holds the EVMRecording of a public network
 	recorderOutputFile = "check.txt"      // holds what `check run` printed
 	benchOutputFile    = "bench.txt"      // holds what `keelhaul bench` printed
 	benchReportFile    = "report.json"    // holds the benchReport

@@ -61,9 +61,11 @@ var changeActs = []act{
 // outageAct ends the script. It is the only act that takes down more nodes than the network tolerates.
 var outageAct = act{strike("kill", "sequencers", 1), strike("kill", "settlement", 1), strike("kill", "oracle-1", 1)}
 
+// calmAct lets the network be for 10 s.
+var calmAct = act{after(10, func(*player) error { return nil })}
+
 // playChanges plays the script, from the given second of the load.
 func (p *player) playChanges(second float64) error {
-	const calmSeconds = 10
 	p.sleepUntil(second)
 	if err := p.playActs(act{admin("add-chain skerry --chain-id 7007 --slot-ms 500")}); err != nil {
 		return err
@@ -73,8 +75,7 @@ func (p *player) playChanges(second float64) error {
 			return err
 		}
 	}
-	calm := act{after(calmSeconds, func(*player) error { return nil })}
-	return p.playActs(slices.Concat(changeActs, []act{calm, outageAct, calm})...)
+	return p.playActs(slices.Concat(changeActs, []act{calmAct, outageAct, calmAct})...)
 }
 
 // upgrade follows "Upgrade" in docs/operating.md. The leader is killed once while the sequencers run two releases, and

@@ -32,12 +32,13 @@ var legCounts = []int{1, 1, 1, 2, 2, 3}
 // A sender is a wallet that trusts nothing. It repeats requests, asks other gateways, and tries to use a nonce twice.
 type sender struct {
 	*recorder
-	key     *ecdsa.PrivateKey
-	address common.Address
-	gateway int               // selects the gateway that the sender uses for as long as that gateway answers
-	nonces  map[number]number // holds the next nonce, by chain ID
-	tasks   *sync.WaitGroup   // counts the goroutines of all senders
-	isPaid  atomic.Bool       // is set once one of the sender's promises has broken
+	key      *ecdsa.PrivateKey
+	address  common.Address
+	gateway  int               // selects the gateway that the sender uses for as long as that gateway answers
+	nonces   map[number]number // holds the next nonce, by chain ID
+	tasks    *sync.WaitGroup   // counts the goroutines of all senders
+	isPaid   atomic.Bool       // is set once one of the sender's promises has broken, or it has signed a withdrawal
+	extraFee int64             // is added to both prices of what the sender signs
 }
 
 func newKey() *ecdsa.PrivateKey {
@@ -76,6 +77,8 @@ func (s *sender) run(ctx, sending context.Context) {
 		var request signedRequest
 		if rand.N(4) == 0 && s.takesTerms(ctx, chains[0]) {
 			request = s.signOnTerms(ctx, chains)
+		} else if s.isPublic() && s.hasWaitFor && rand.N(12) == 0 {
+			request = s.signReplacement(ctx, chains)
 		} else {
 			request = s.sign(chains)
 		}
@@ -96,21 +99,40 @@ func (s *sender) run(ctx, sending context.Context) {
 		if call.URL != s.url(s.gateway) {
 			s.gateway++
 		}
-		switch {
-		case call.Result != nil:
+		if call.Result != nil {
 			s.probe(ctx, sending, request, chains)
-			for _, chain := range chains {
-				s.nonces[chain.ChainID]++
-			}
-		case call.Refusal != nil && call.Refusal.Data.ExpectedNonce != nil:
-			s.nonces[call.Refusal.Data.ChainID] = *call.Refusal.Data.ExpectedNonce
 		}
+		s.followNonces(call, chains)
+	}
+}
+
+// runSteadily is run for a sender that keeps to one chain and one gateway. A request that another chain or gateway
+// holds up does not stop it, so its receipts show whether the network serves.
+func (s *sender) runSteadily(ctx, sending context.Context, chain Chain) {
+	const pause = 100 * time.Millisecond
+	for sleep(sending, pause/2+rand.N(pause)) {
+		request := s.sign([]Chain{chain})
+		call := s.sendUntilDecided(ctx, request, s.gateway)
+		s.tasks.Go(func() { s.pollVerdict(ctx, request, call) })
+		s.followNonces(call, []Chain{chain})
+	}
+}
+
+// followNonces sets the sender's next nonces by the answer to a request with legs on those chains.
+func (s *sender) followNonces(call Call, chains []Chain) {
+	switch {
+	case call.Result != nil:
+		for _, chain := range chains {
+			s.nonces[chain.ChainID]++
+		}
+	case call.Refusal != nil && call.Refusal.Data.ExpectedNonce != nil:
+		s.nonces[call.Refusal.Data.ChainID] = *call.Refusal.Data.ExpectedNonce
 	}
 }
 
 // probe tests a promise that has just arrived, at another gateway. It repeats the request, asks for the receipt or asks
 // for the pending nonce, each either at once or at a random time in the repeat window. Or it sends a new request with
-// the nonces that the promise has used. An extended run also looks up a leg's hash.
+// the nonces that the promise has used. An extended run also looks up a leg's hash, and the open promises.
 func (s *sender) probe(ctx, sending context.Context, request signedRequest, chains []Chain) {
 	gateway := s.gateway + 1
 	var delay time.Duration
@@ -123,6 +145,9 @@ func (s *sender) probe(ctx, sending context.Context, request signedRequest, chai
 				s.recordCall(ctx, request, url, method, params...)
 			}
 		})
+	}
+	if s.isExtended() && s.hasWaitFor && rand.N(16) == 0 {
+		callAfterDelay(s.url(gateway), methodOpen, map[string]any{"sender": s.address})
 	}
 	switch rand.N(8) {
 	case 0, 1:
@@ -173,15 +198,23 @@ func (s *sender) compose(terms Request, chains []Chain) signedRequest {
 		if rand.N(2) == 0 { // This transfer adds an account.
 			crand.Read(recipient[:])
 		}
-		txs = append(txs, types.NewTx(&types.DynamicFeeTx{
+		tx := &types.DynamicFeeTx{
 			ChainID:   chainID,
 			Nonce:     uint64(s.nonces[chain.ChainID] + earlierLegs[chain.ChainID]),
 			To:        &recipient,
 			Value:     big.NewInt(rand.N[int64](1000)),
 			Gas:       leastGas + rand.N[uint64](9000),
-			GasFeeCap: big.NewInt(params.GWei),
-			GasTipCap: big.NewInt(rand.N[int64](params.GWei)),
-		}))
+			GasFeeCap: big.NewInt(s.extraFee + params.GWei),
+			GasTipCap: big.NewInt(s.extraFee + rand.N[int64](params.GWei)),
+		}
+		if chain.isEVM() { // It charges only for the gas that is used, and takes its base fee as a tip.
+			tx.Gas = leastGas
+			tx.GasTipCap.SetInt64(max(tx.GasTipCap.Int64(), int64(chain.BaseFee)))
+		}
+		if s.isPublic() && s.hasWaitFor && s.isExtended() && !isBound && rand.N(64) == 0 {
+			s.makeWithdrawal(tx)
+		}
+		txs = append(txs, types.NewTx(tx))
 		earlierLegs[chain.ChainID]++
 	}
 	for _, tx := range txs {

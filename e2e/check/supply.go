@@ -24,7 +24,7 @@ type Supply struct {
 
 // readSupply records the sum of the accounts at a chain's node.
 func (r *recorder) readSupply(ctx context.Context, url string) error {
-	if len(r.fundedKeys) > 0 { // The nodes of a public network give none.
+	if r.isPublic() { // The nodes of a public network give none.
 		return nil
 	}
 	chainID, idErr := await[number](ctx, []string{url}, "eth_chainId")

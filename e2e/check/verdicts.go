@@ -29,7 +29,7 @@ func (j *judge) checkVerdicts() {
 	for _, h := range j.promised {
 		p := &h.receipt.Promise
 		due, missed := j.expectedVerdict(h)
-		h.verdict = "honored"
+		h.verdict, h.due = "honored", due
 		if missed != nil {
 			h.verdict = "broken"
 		}
@@ -105,15 +105,20 @@ func (j *judge) expectedVerdict(h *requestHistory) (due number, missed []number)
 			missed = append(missed, number(i))
 		}
 	}
-	i := sort.Search(len(j.settlementBlocks), func(i int) bool {
-		return j.settlementBlocks[i].FirstSequence+j.settlementBlocks[i].StatementCount > p.Sequence
-	})
-	isInRecord := i < len(j.settlementBlocks)
+	recorded, isInRecord := j.recordedIn(p.Sequence)
 	j.expect(rightVerdicts, isInRecord, "promise %d is not in the record", p.Sequence)
-	if isInRecord {
-		due = max(due, j.settlementBlocks[i].Number)
+	return max(due, recorded), missed
+}
+
+// recordedIn returns the settlement block that has a promise's statement.
+func (j *judge) recordedIn(sequence number) (_ number, isInRecord bool) {
+	i := sort.Search(len(j.settlementBlocks), func(i int) bool {
+		return j.settlementBlocks[i].FirstSequence+j.settlementBlocks[i].StatementCount > sequence
+	})
+	if i == len(j.settlementBlocks) {
+		return 0, false
 	}
-	return due, missed
+	return j.settlementBlocks[i].Number, true
 }
 
 // checkVerdictQueries checks the answers of keelhaul_getVerdict, and requires at least one final answer. That method
@@ -141,12 +146,17 @@ func (j *judge) checkVerdictQueries(h *requestHistory, missed []number) {
 		"no oracle gave a verdict on the hash of promise %d", h.receipt.Promise.Sequence)
 }
 
-// penaltiesUpTo returns the sum of the penalties that were listed for an address, up to a settlement block.
-func (j *judge) penaltiesUpTo(address common.Address, block number) *big.Int {
+// creditsUpTo returns the sum of the penalties that were listed for an address, and of its withdrawals, up to a settlement block.
+func (j *judge) creditsUpTo(address common.Address, block number) *big.Int {
 	sum := new(big.Int)
 	for _, v := range j.penalties[address] {
 		if v.settlementBlock <= block {
 			sum.Add(sum, v.broken.Paid.ToInt())
+		}
+	}
+	for _, w := range j.withdrawals[address] {
+		if w.settlementBlock <= block {
+			sum.Add(sum, w.amount)
 		}
 	}
 	return sum
@@ -176,9 +186,12 @@ func (j *judge) checkLedger(blocks []BlockVerdicts) {
 		paidOut[ledger.Address] = ledger.PaidOut.ToInt()
 	}
 	for _, p := range j.Payments {
-		owed := j.penaltiesUpTo(p.Address, math.MaxUint64)
+		owed := j.creditsUpTo(p.Address, math.MaxUint64)
 		owed.Sub(owed, cmp.Or(paidOut[p.Address], common.Big0))
-		j.expect(paidOnce, owed.Cmp(p.Paid.ToInt()) == 0, "%+v, but the penalties less the payouts come to %v", p, owed)
+		j.expect(paidOnce, owed.Cmp(p.Paid.ToInt()) == 0, "%+v, but the credits less the payouts come to %v", p, owed)
+		if withdrawals := j.withdrawals[p.Address]; len(withdrawals) > 0 {
+			j.expect(withdrawnOnce, owed.Cmp(p.Paid.ToInt()) == 0, "%+v after %d withdrawals", p, len(withdrawals))
+		}
 	}
 	var firstTotal *big.Int
 	for _, c := range j.Collateral {

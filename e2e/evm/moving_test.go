@@ -19,8 +19,14 @@ import (
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/chain/geth"
+	"github.com/keelhaul/keelhaul/internal/chain/moving"
+	"github.com/keelhaul/keelhaul/internal/chain/store"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/internal/testing/gethtest"
 	"github.com/keelhaul/keelhaul/promise"
@@ -87,16 +93,7 @@ func TestAChainJoinsAndLeavesWithItsState(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	n.keelhaul("", "backup", "--out", backup)
 	n.count(func() {})
-	harness.Eventually(t, "leave hears from settlement in time, and refuses the backup", func() error {
-		output, err := exec.CommandContext(t.Context(), harness.Binary, "leave", "skerry", "--dir", n.Dir,
-			"--data", filepath.Join(backup, "copies", "skerry"), "--out", filepath.Join(t.TempDir(), "geth")).CombinedOutput()
-		if strings.Contains(string(output), "Settlement does not answer") {
-			return errors.New(string(output))
-		} else if err == nil || !strings.Contains(string(output), "would be undone") {
-			t.Fatalf("leave: %v\n%s", err, output)
-		}
-		return nil
-	})
+	n.keelhaul("would be undone", "leave", "skerry", "--data", filepath.Join(backup, "copies", "skerry"), "--out", filepath.Join(t.TempDir(), "geth"))
 
 	n.recoverFromBackup()
 	n.count(func() {})
@@ -114,7 +111,34 @@ func TestAChainJoinsAndLeavesWithItsState(t *testing.T) {
 			return err
 		})
 	}
+	n.leaveALiveNetwork()
 	n.leave(devnet.DataDir(n.Dir, "skerry"))
+}
+
+// leaveALiveNetwork stops the chain's node, whose disk must then pass for the final block, and for no other history.
+func (n *tally) leaveALiveNetwork() {
+	t, data := n.t, devnet.DataDir(n.Dir, n.chain)
+	must(t, n.StopNode(n.chain))
+	n.keelhaul("", "leave", n.chain, "--data", data, "--out", filepath.Join(t.TempDir(), "geth"))
+
+	network, err := config.Load(n.Config.Dir)
+	must(t, err)
+	known, err := store.SavedRegistry(disk.OS, data)
+	must(t, errors.Join(err, network.LoadChains()))
+	network.LearnChains(known)
+	g := network.Current()
+	var final struct{ Number hexutil.Uint64 }
+	must(t, jsonrpc.Call(t.Context(), n.Gateway(0), &final, "keelhaul_getFinalBlock", hexutil.Uint64(7007)))
+	for _, number := range []hexutil.Uint64{1, final.Number} {
+		departure := &moving.Departure{
+			Genesis: g, Chain: g.ChainByName(n.chain), From: data, ImportDir: network.ImportDir(n.chain), Program: gethtest.Program(t, geth.ProgramName),
+			Out: filepath.Join(t.TempDir(), "geth"), Final: &blockstore.ID{Number: promise.BlockNumber(number), Hash: common.Hash{1}},
+			Progress: func(_, _ promise.BlockNumber) {},
+		}
+		if _, err := departure.Run(t.Context()); !errors.Is(err, moving.ErrBehind) {
+			t.Errorf("if another block %d is final, leaving ends with %v", number, err)
+		}
+	}
 }
 
 // payAndRefuse pays an account that has both code and a key, and checks that it cannot send that ether on.
@@ -161,8 +185,9 @@ func (n *tally) keelhaul(wantFailure string, args ...string) {
 func (n *tally) leave(disk string) {
 	t, out := n.t, filepath.Join(n.t.TempDir(), "geth")
 	must(t, n.Stop())
-	n.keelhaul("", "leave", n.chain, "--data", disk, "--out", out)
-	n.keelhaul("exists", "leave", n.chain, "--data", disk, "--out", out)
+	n.keelhaul("settlement does not say", "leave", n.chain, "--data", disk, "--out", out)
+	n.keelhaul("", "leave", n.chain, "--data", disk, "--out", out, "--lose-chain-blocks")
+	n.keelhaul("exists", "leave", n.chain, "--data", disk, "--out", out, "--lose-chain-blocks")
 
 	address := harness.FreeAddress(t)
 	host, port, _ := net.SplitHostPort(address)

@@ -26,14 +26,14 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: Two receipts contradict each other, and the bond has been slashed.
-              runbook: docs/operating.md#bondslashed
+              runbook: docs/alerts.md#bondslashed
       - eval_time: 5m
         alertname: KeelhaulPromisesBroken
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: 2 promises were broken in five minutes.
-              runbook: docs/operating.md#promisesbroken
+              runbook: docs/alerts.md#promisesbroken
 
   - name: a loss is reported even if no node was ready for longer than the alerts look back
     interval: 1m
@@ -48,14 +48,14 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: Two receipts contradict each other, and the bond has been slashed.
-              runbook: docs/operating.md#bondslashed
+              runbook: docs/alerts.md#bondslashed
       - eval_time: 104m
         alertname: KeelhaulPromisesBroken
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: 2 promises were broken in five minutes.
-              runbook: docs/operating.md#promisesbroken
+              runbook: docs/alerts.md#promisesbroken
       - {eval_time: 110m, alertname: KeelhaulPromisesBroken}
       - {eval_time: 170m, alertname: KeelhaulBondSlashed}
 
@@ -77,7 +77,7 @@ tests:
           - exp_labels: {severity: critical, chain: quay}
             exp_annotations:
               summary: quay gets no promises, and is not paused.
-              runbook: docs/operating.md#chainrefusing
+              runbook: docs/alerts.md#chainrefusing
       - {eval_time: 35m, alertname: KeelhaulChainPaused}
       - {eval_time: 35m, alertname: KeelhaulLargeLoss}
 
@@ -95,7 +95,7 @@ tests:
           - exp_labels: {severity: warning, node: quick}
             exp_annotations:
               summary: A block of quick has waited 22 settlement blocks to become final.
-              runbook: docs/operating.md#finalitybehind
+              runbook: docs/alerts.md#finalitybehind
 
   - name: withdrawals that wait at a cap are reported
     interval: 1m
@@ -110,4 +110,4 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: Withdrawals of 3 ether wait until the operator renews a chain's cap.
-              runbook: docs/operating.md#withdrawalsatcap
+              runbook: docs/alerts.md#withdrawalsatcap

@@ -127,7 +127,7 @@ func testDeployedMetricsExist(t *testing.T, network *harness.Network) {
 	}
 	selectors := regexp.MustCompile(`\b((?:keelhaul|process)_[a-z0-9_]+)\b(\{[^}]*\})?`)
 	matchers := regexp.MustCompile(`(\w+)(?:=~|!=|=)"([^"]*)"`)
-	for _, path := range []string{"../../deploy/alerts.yml", "../../deploy/grafana.json", "../../docs/operating.md"} {
+	for _, path := range []string{"../../deploy/alerts.yml", "../../deploy/grafana.json", "../../docs/alerts.md"} {
 		named := selectors.FindAllStringSubmatch(strings.ReplaceAll(read(t, path), `\"`, `"`), -1)
 		if len(named) == 0 {
 			t.Errorf("%s names no metric", path)
@@ -181,10 +181,10 @@ func TestTheRunbooksMoveOfAChainFitsItsInstallation(t *testing.T) {
 	run(t, harness.Binary, find(`keelhaul (admin .* replace quay .*) &&`)...)
 }
 
-// TestEveryAlertHasARunbook checks that each alert links to its own section of docs/operating.md (G45).
+// TestEveryAlertHasARunbook checks that each alert links to its own section of docs/alerts.md (G45).
 // Guarantees: G45.
 func TestEveryAlertHasARunbook(t *testing.T) {
-	rules, guide := read(t, "../../deploy/alerts.yml"), read(t, "../../docs/operating.md")
+	rules, guide := read(t, "../../deploy/alerts.yml"), read(t, "../../docs/alerts.md")
 	alerts := regexp.MustCompile(`alert: Keelhaul(\w+)`).FindAllStringSubmatch(rules, -1)
 	if runbooks := strings.Count(guide, "\n### "); runbooks != len(alerts) {
 		t.Errorf("there are %d alerts and %d runbooks", len(alerts), runbooks)
@@ -192,7 +192,7 @@ func TestEveryAlertHasARunbook(t *testing.T) {
 	for _, alert := range alerts {
 		name := alert[1]
 		hasRunbook := strings.Contains(guide, "\n### "+name+"\n")
-		linksToRunbook := strings.Contains(rules, "operating.md#"+strings.ToLower(name)+"\n")
+		linksToRunbook := strings.Contains(rules, "alerts.md#"+strings.ToLower(name)+"\n")
 		if !hasRunbook || !linksToRunbook {
 			t.Errorf("%s has no runbook, or does not link to it", name)
 		}

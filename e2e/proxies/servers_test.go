@@ -58,7 +58,7 @@ http {
 	}
 }`
 
-// gatewayConfig is what docs/operating.md shows, with a password, and with a path at which the gateway is down.
+// gatewayConfig is what deploy/nginx.conf has, with a password, and with a path at which the gateway is down.
 const gatewayConfig = `
 auth_basic keelhaul;
 auth_basic_user_file users;

@@ -79,7 +79,7 @@ func TestUsers(t *testing.T) {
 }
 
 // TestTheGuideQuotesCodeThatIsTested checks that every code block in docs/integrating.md comes from a file that
-// TestUsers runs.
+// TestUsers runs. The package guide runs the commands.
 func TestTheGuideQuotesCodeThatIsTested(t *testing.T) {
 	read := func(path string) string {
 		text, err := os.ReadFile(filepath.Join(root, path))
@@ -94,6 +94,9 @@ func TestTheGuideQuotesCodeThatIsTested(t *testing.T) {
 	quoted := map[string]bool{}
 	codeBlock := regexp.MustCompile("(?s)```(\\w+)\n(.*?)```")
 	for _, block := range codeBlock.FindAllStringSubmatch(read("docs/integrating.md"), -1) {
+		if block[1] == "sh" {
+			continue
+		}
 		quoted[block[1]] = true
 		if !strings.Contains(squeeze(read(sources[block[1]])), squeeze(block[2])) {
 			t.Errorf("%s does not hold\n%s", sources[block[1]], block[2])

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/big"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -52,9 +53,12 @@ func sendSync(t *testing.T, network *harness.Network) {
 	const method = "eth_sendRawTransactionSync"
 	u, c := newUser(t, network), dial(t, network)
 	hasty := u.transfer(0, 0)
-	timeout, _ := errors.AsType[*jsonrpc.Error](u.call(nil, method, hasty, 1))
+	// Just after a seal, half a slot is ample for the promise, and too short for its block.
+	g := network.Config.Genesis
+	time.Sleep(time.Until(time.UnixMilli(g.SealMs(0, g.BlockAt(0, time.Now().UnixMilli())+1))))
+	timeout, _ := errors.AsType[*jsonrpc.Error](u.call(nil, method, hasty, g.SlotMs/2))
 	if timeout == nil || timeout.Code != 4 || timeout.Data.TxHash != crypto.Keccak256Hash(hasty) {
-		t.Fatalf("with a timeout of a millisecond: %+v", timeout)
+		t.Fatalf("with a short timeout: %+v", timeout)
 	}
 	gap, _ := errors.AsType[*jsonrpc.Error](u.call(nil, method, u.transfer(0, 2)))
 	if gap == nil || gap.Code != 6 || gap.Data.ExpectedNonce != 1 {

@@ -2,6 +2,7 @@ package execution
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -206,9 +207,9 @@ func TestAFailedReadIsNeverAnEmptyAccount(t *testing.T) {
 func TestAKillLeavesTheHeadItsWholeState(t *testing.T) {
 	r := newRig(t)
 	creation, contract := r.run(counter)
-	writes := 0
+	var writes atomic.Int64 // A commit writes from several goroutines.
 	r.disk.afterWrite = func() {
-		writes++
+		writes.Add(1)
 		db := r.disk.Database
 		head := rawdb.ReadHeadBlock(db)
 		s, err := state.New(head.Root(), state.NewDatabase(triedb.NewDatabase(db, triedb.HashDefaults), state.NewCodeDB(db)))
@@ -222,5 +223,5 @@ func TestAKillLeavesTheHeadItsWholeState(t *testing.T) {
 	}
 	r.seal(r.block(1, creation, r.call(&contract, "")))
 	r.seal(r.block(2, r.call(&contract, "")))
-	want(t, "whether the writes were seen", writes >= 6, true)
+	want(t, "whether the writes were seen", writes.Load() >= 6, true)
 }

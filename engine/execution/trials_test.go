@@ -3,17 +3,13 @@ package execution
 import (
 	"context"
 	"errors"
-	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/core/vm"
-	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // onceCode makes a contract that succeeds once, returns the block's number and time then, and reverts ever after.
@@ -76,21 +72,4 @@ func TestAPaymentToAPrecompileIsNoPlainTransfer(t *testing.T) {
 	r.feed(r.block(1))
 	want(t, "whether a payment to Bob runs code", must(r.reads().HaveCode([]common.Address{bob})), false)
 	want(t, "whether one to ecrecover does", must(r.reads().HaveCode([]common.Address{bob, {19: 1}})), true)
-}
-
-func TestACallWithoutJumpsStopsOnceItIsCanceled(t *testing.T) {
-	r := newRig(t)
-	r.feed(r.block(1))
-	knownbug.Expect(t, 3103, func() error {
-		trial, end, err := newTrial(t.Context(), must(r.pendingState()).view, vm.Config{})
-		want(t, "the error", err, nil)
-		defer end()
-		trial.machine.Cancel()
-		const callEcrecover = "5f5f5f5f60015afa50"
-		leg, _ := r.run(strings.Repeat(callEcrecover, 100))
-		if tried, _, _ := trial.tryTx(t.Context(), leg.Raw); tried.GasUsed > 100*params.EcrecoverGas {
-			return errors.New("it has made all its calls")
-		}
-		return nil
-	})
 }

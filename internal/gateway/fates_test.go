@@ -245,6 +245,22 @@ func TestAPendingBundleIsNotTheNewestPromiseOfALegThatHasMissed(t *testing.T) {
 	}
 }
 
+// Guarantees: G54.
+func TestAPendingBundleIsNotTheNewestPromiseOfALegThatHasLandedElsewhere(t *testing.T) {
+	for promisedFor, want := range map[promise.BlockNumber]string{3: "unavailable", 5: "promised"} { // It is in block 5.
+		s := newTestNetwork(t)
+		bundle := oldPromise
+		bundle.Legs = []promise.Leg{{ChainID: ferrow, BlockNumber: promisedFor, TxHash: oldTx.Hash()}, {ChainID: quay, BlockNumber: 1 << 20}}
+		found := map[string]any{"promise": json.RawMessage(bundle.AppendJSON(nil)), "status": "pending"}
+		s.serve("oracle-1", jsonrpc.Methods{"keelhaul_findPromise": always(found, nil)})
+		s.serve("ferrow", past{hasLanded: true}.chain())
+		s.serve("quay", past{}.chain())
+		if answer := s.post("/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash())); answer.gist() != want {
+			t.Errorf("with a promise for block %d, and no sequencer to name a newer one, the answer is %s", promisedFor, answer.gist())
+		}
+	}
+}
+
 func TestAStatementIsNotCalledPrunedWhileAnArchiveIsAway(t *testing.T) {
 	s := newTestNetwork(t)
 	pruning := jsonrpc.Methods{"keelhaul_getStatement": func(_ context.Context, p jsonrpc.Params) (any, error) {
@@ -351,6 +367,27 @@ func TestARefusalNamesNoNonceThatCountsADoubtfulLeg(t *testing.T) {
 	}
 }
 
+// Guarantees: G6.
+func TestANonceInABlockIsTooLowWhileALaterLegIsInDoubt(t *testing.T) {
+	for want, chain := range map[string]past{"nonce_too_low": {hasLanded: true}, "sender_recovering": {}} {
+		t.Run(want, func(t *testing.T) {
+			t.Parallel()
+			s := newTestNetwork(t)
+			s.serve("ferrow", chain.chain())
+			s.startLeader("sequencer-1", &fakeLeader{epoch: 1, script: func(r *protocol.Request) protocol.Outcome {
+				if r.Kind == protocol.KindPromise {
+					return protocol.Outcome{Refusal: refusal.NonceTooLow, Nonces: protocol.NoncesUnsettled, Number: 2}
+				}
+				return protocol.Outcome{Refusal: refusal.SenderRecovering, Number: 2}
+			}})
+			answer := s.post("/", "keelhaul_promise", `[{"txs":[`+quoted(oldTx)+`]}]`)
+			if answer.gist() != want || answer.Error.Data.NonceUnknown != chain.hasLanded {
+				t.Errorf("the answer is %s, with %+v", answer.gist(), answer.Error.Data)
+			}
+		})
+	}
+}
+
 // Guarantees: G11.
 func TestPendingCountsNoLegThatItsChainHasShownAsMissed(t *testing.T) {
 	for _, c := range []struct {
@@ -389,9 +426,15 @@ func (s *testNetwork) checkAnswer(path, method, params, unwanted string) func() 
 
 var exactLookUp = fmt.Sprintf(`[%q,{"exact":true}]`, oldTx.Hash())
 
-func TestAPlainLookUpDoesNotCallAPromiseBrokenWhoseLegHasLanded(t *testing.T) {
-	s := past{verdict: "broken", atDeadline: true, hasLanded: true}.start(t)
-	knownbug.Expect(t, 1565, s.checkLookUp("broken:landed"))
+// Guarantees: G2.
+func TestAPlainLookUpCallsNoLegMissedThatHasLandedOrMay(t *testing.T) {
+	for want, p := range map[string]past{
+		"broken:landed": {verdict: "broken", atDeadline: true, hasLanded: true},
+		"broken:open":   {verdict: "broken", atDeadline: true, away: "ferrow"},
+		"broken:missed": {verdict: "broken", atDeadline: true},
+	} {
+		p.start(t).wantGist(t, "/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash()), want)
+	}
 }
 
 func TestAPromiseWhoseLegLandsLateIsNotCalledBroken(t *testing.T) {
@@ -522,6 +565,20 @@ func TestABrokenTransactionIsNotNullWhileItsArchiveIsAway(t *testing.T) {
 		isBack.CompareAndSwap(false, string(params[1]) == "true")
 		return nil, refusal.Unavailable
 	}})
+	s.wantGist(t, "/chain/ferrow", "eth_getTransactionByHash", fmt.Sprintf("[%q]", oldTx.Hash()), "promise_broken")
+}
+
+func TestTheLostLegOfABundleIsNotNull(t *testing.T) {
+	bundle := oldPromise
+	bundle.RequestID[0]++
+	bundle.Legs = []promise.Leg{{ChainID: quay, BlockNumber: 4, TxHash: common.Hash{1}}, oldPromise.Legs[0]}
+	found := map[string]any{
+		"recorded": "0x1", "promise": json.RawMessage(bundle.AppendJSON(nil)), "status": "broken", "missed": 1 << 1, "judgedAt": "0x9",
+	}
+	s := past{nonces: protocol.NoncesFree, away: "oracle-1 oracle-2"}.start(t)
+	for _, oracle := range []string{"oracle-1", "oracle-2"} {
+		s.serve(oracle, jsonrpc.Methods{"keelhaul_findPromise": always(found, nil)})
+	}
 	s.wantGist(t, "/chain/ferrow", "eth_getTransactionByHash", fmt.Sprintf("[%q]", oldTx.Hash()), "promise_broken")
 }
 

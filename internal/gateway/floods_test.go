@@ -137,6 +137,40 @@ func TestGatewaysDoNotOutbidEachOtherInAFlood(t *testing.T) {
 	}
 }
 
+// TestAFloodAtOneGatewayMakesNoLongQueueForABusyOther gives the other more than an equal share of the leader (bug 3361).
+func TestAFloodAtOneGatewayMakesNoLongQueueForABusyOther(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 2)
+	m.capacity = 60
+	usual, flood := m.crowd(38, 1, 10, 10), m.crowd(18, 1, 18, 100)
+	for i, c := range []*crowd{usual, flood} {
+		for _, from := range c.callers {
+			from.gateway = m.gateways[i]
+		}
+	}
+	m.run(2*time.Second, usual)
+	m.run(5*time.Second, usual, flood)
+	used := m.run(9*time.Second, usual, flood)
+	if m.wantServed("beside the flood", usual, 100*time.Millisecond); used < 0.99 {
+		t.Errorf("%.1f%% of the capacity is served", 100*used)
+	}
+}
+
+// TestAGatewayThatStartsInAFloodDoesNotKeepItsQueue has a first round trip that is all queue (bug 3362).
+func TestAGatewayThatStartsInAFloodDoesNotKeepItsQueue(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 2)
+	first := m.crowd(10, 1, 10, 45)
+	for _, from := range first.callers {
+		from.gateway = m.gateways[0]
+	}
+	m.run(time.Second, first)
+	light, all := m.crowd(2, 1, 50, 1), m.crowd(20, 1, 10, 45)
+	m.run(4*time.Second, light, all)
+	m.run(4*time.Second, light, all)
+	m.wantServed("in the flood", light, 200*time.Millisecond)
+}
+
 // Guarantees: G16.
 func TestACutFollowsALeaderThatChangesInAFlood(t *testing.T) {
 	t.Parallel()
@@ -162,7 +196,7 @@ func TestACutFollowsALeaderThatChangesInAFlood(t *testing.T) {
 // Guarantees: G16.
 func TestRefusalsEndWithTheirCause(t *testing.T) {
 	t.Parallel()
-	for _, distance := range []time.Duration{30 * time.Millisecond, 60 * time.Millisecond} {
+	for _, distance := range []time.Duration{30 * time.Millisecond, 60 * time.Millisecond, 160 * time.Millisecond} {
 		m := newLoadModel(t, 2)
 		many, busy := m.unevenLoad()
 		m.capacity = 45
@@ -211,7 +245,7 @@ func TestAFloodIsShedIfAnOutbidLeaderStays(t *testing.T) {
 	}
 }
 
-// TestACutLeavesEnoughForARoundTripThatHasJustGrown has a whole budget that would carry over half of the load.
+// TestACutLeavesEnoughForARoundTripThatHasJustGrown has a whole budget that would carry over half of the load (bug 3182).
 func TestACutLeavesEnoughForARoundTripThatHasJustGrown(t *testing.T) {
 	t.Parallel()
 	m := newLoadModel(t, 1)
@@ -219,13 +253,11 @@ func TestACutLeavesEnoughForARoundTripThatHasJustGrown(t *testing.T) {
 	m.run(time.Second, clients)
 	m.distance = 350 * time.Millisecond
 	m.run(3*time.Second, clients)
-	m.run(2*time.Second, clients)
-	knownbug.Expect(t, 3182, func() error {
-		if clients.served < clients.refused {
-			return fmt.Errorf("%d calls are served, and %d refused (G16)", clients.served, clients.refused)
-		}
-		return nil
-	})
+	if m.run(2*time.Second, clients); clients.served < clients.refused {
+		t.Errorf("%d calls are served, and %d refused (G16)", clients.served, clients.refused)
+	}
+	m.run(6*time.Second, clients)
+	m.wantServed("after that", clients, m.distance+100*time.Millisecond)
 }
 
 // TestWhichBacklogsAreOverload gives the queue a backlog of a set size in each step, of which the leader then answers a part.
@@ -348,4 +380,19 @@ func TestAllIsNormalTwoSecondsAfterAnyTrouble(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAFloodBehindANewDistanceIsServedMostOfTheCapacity(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 2)
+	m.distance = 160 * time.Millisecond
+	flood := m.crowd(20, 1, 10, 45)
+	m.run(4*time.Second, flood)
+	used := m.run(6*time.Second, flood)
+	knownbug.Expect(t, 3363, func() error {
+		if used < 0.8 {
+			return fmt.Errorf("%.0f%% of the capacity is served (G16)", 100*used)
+		}
+		return nil
+	})
 }

@@ -1,4 +1,4 @@
-// Package record defines the format of the settlement record. The section "Blocks" of docs/record.md is its
+// Package record defines the format of the settlement record. The section "Blocks" of internal/record/README.md is its
 // specification.
 //
 // block.go encodes blocks, and action.go the actions in them. verdicts.go has the types of the results that the package

@@ -14,7 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// This file cuts a block into the leaves of the record's Merkle tree: see "Excerpts" in docs/record.md.
+// This file cuts a block into the leaves of the record's Merkle tree: see "Excerpts" in internal/record/README.md.
 
 const (
 	// itemsPerLeaf is how many positions or statements a full leaf has. It keeps the claim of three legs within MaxActionBytes.

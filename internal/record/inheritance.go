@@ -20,7 +20,7 @@ import (
 const inheritanceVersion = 1
 
 // An Inheritance is what a successor takes over from the record and the chains of its predecessors. Its genesis has the
-// file's hash. The section "Successors" of docs/recovery.md gives the rules. The order of all fields is a file format.
+// file's hash. internal/recovery/README.md gives the rules. The order of all fields is a file format.
 type Inheritance struct {
 	// Ledger has no reserves, and Accounts has its balances, in order.
 	Ledger   ledger.Ledger

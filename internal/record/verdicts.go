@@ -16,9 +16,9 @@ type BlockVerdicts struct {
 	Broken  []PromiseOutcome
 	// Forgotten holds the verdicts of the tracked promises that the rules stopped remembering in this block.
 	Forgotten []Verdict
-	// Tracked describes the last promises of Honored: the tracked promises of step 4 in docs/record.md, which the
-	// rules track by their hashes. The promise log may lack such a promise, or have another one under its sequence
-	// number.
+	// Tracked describes the last promises of Honored: the tracked promises of step 4 in internal/record/README.md,
+	// which the rules track by their hashes. The promise log may lack such a promise, or have another one under its
+	// sequence number.
 	Tracked []PromiseOutcome `rlp:"optional"`
 	// Movements lists every change of a balance, once release 3 is in force.
 	Movements []Movement `rlp:"optional"`

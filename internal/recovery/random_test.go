@@ -331,11 +331,23 @@ func (w *wreck) continueFrom(p *Plan, booked *moment) {
 		w.exchange(final, head)
 		before, after := state.Transit.Chains[chain], successor.Transit.Chains[chain]
 		teamCanRepay += landedFrom(team, after) - landedFrom(team, before)
+		var refundable int64
 		for _, b := range unnamedDeposits(after, head) {
 			isNew := !slices.Contains(unnamedDeposits(before, final), b)
-			if w.counts.addIf(isNew, "deposits that no disk names"); isNew && (final.has(b) || w.hasAllFrom(b.number(), head)) {
+			isThisOne := func(d transit.Deposit) bool { return d.TxHash == b.payment.hash }
+			needsRefund := chain == teamChain && !slices.ContainsFunc(slices.Concat(before.Awaited, before.Landed), isThisOne)
+			if w.counts.addIf(isNew, "deposits that no disk names"); isNew && !needsRefund && (final.has(b) || w.hasAllFrom(b.number(), head)) {
 				w.t.Fatalf("the deposit in block %d of chain %d counts for nobody", b.number(), chain)
 			}
+			if w.counts.addIf(isNew && needsRefund, "deposits that need a refund"); isNew && needsRefund {
+				refundable += b.payment.wei
+			}
+		}
+		if weiOf(after.Stray) < refundable {
+			w.t.Fatalf("chain %d has %d wei for refunds, and deposits of %d need one", chain, weiOf(after.Stray), refundable)
+		}
+		if chain == teamChain && slices.ContainsFunc(after.Landed, func(d transit.Deposit) bool { return d.IsUnannounced() }) {
+			w.t.Fatal("a deposit counts on the word of a chain with a surety")
 		}
 		w.judgeWithdrawals(before, after, head, undone)
 		if was, is := &before.Book.Withdrawals, &after.Book.Withdrawals; is.Given.Lt(&was.Given) || is.Cap != was.Cap || is.IsCapSet != was.IsCapSet {

@@ -115,6 +115,36 @@ func TestALeadersSlotCountsItsCommitMargin(t *testing.T) {
 	}
 }
 
+// A full link is like these short stalls: the entry that places others anew finds it free, and is on time.
+func TestCommitsThatAreOftenSlowAreNotPlacedAnewAtEveryCutOff(t *testing.T) {
+	c := newCluster(t)
+	leader := c.leader()
+	for range 80 {
+		c.stalled = true
+		c.propose()
+		c.run(100 * time.Millisecond)
+		c.stalled = false
+		c.run(15 * time.Millisecond)
+		c.propose()
+		c.run(15 * time.Millisecond)
+	}
+	if placedAnew := leader.counters.placedAnew; placedAnew != 2 {
+		t.Errorf("entries were placed anew %d times, want twice, which shows that commits stay slow", placedAnew)
+	}
+	if promised := len(c.promisedBlocks()); promised != 160 {
+		t.Errorf("%d requests got a promise, want all 160", promised)
+	}
+
+	for range 100 {
+		c.propose()
+		c.run(100 * time.Millisecond)
+	}
+	slot, withoutMargin := leader.openSlot(0), leader.windows.OpenSlot(leader.now, 0, 0, false)
+	if slot.ClosedUntilMs != withoutMargin.ClosedUntilMs {
+		t.Errorf("after quick commits, blocks are closed until %d, and without a margin until %d", slot.ClosedUntilMs, withoutMargin.ClosedUntilMs)
+	}
+}
+
 func TestTheTimeForWhichAMachineWasSuspendedMakesAnEntryLate(t *testing.T) {
 	c := newCluster(t)
 	open := c.propose()

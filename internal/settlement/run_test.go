@@ -52,7 +52,7 @@ type cluster struct {
 	stopWitnesses func()
 }
 
-func newCluster(t *testing.T) *cluster { return newClusterWithBlocksOf(t, 50) }
+func newCluster(t *testing.T) *cluster { return newClusterWithBlocksOf(t, quickestBlockMs()) }
 
 func newClusterWithBlocksOf(t *testing.T, blockMs int64) *cluster {
 	port, release, err := devnet.ReservePorts()
@@ -123,11 +123,16 @@ func (c *cluster) call(name string, result any, method string, params ...any) (e
 	return err
 }
 
-// until waits for a condition, and fails the test after two minutes.
+// patience is how long a test waits for anything: two minutes, or with slower blocks up to ten.
+func (c *cluster) patience() time.Duration {
+	return 2 * time.Minute * time.Duration(min(c.Genesis.SettlementBlockMs/50, 5))
+}
+
+// until waits for a condition, and fails the test once its patience has ended.
 func (c *cluster) until(what string, holds func() bool) {
 	c.t.Helper()
 	for start := time.Now(); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Since(start) > 2*time.Minute {
+		if time.Since(start) > c.patience() {
 			c.t.Fatalf("gave up waiting until %s", what)
 		}
 	}
@@ -330,7 +335,7 @@ func TestAMemberOfALostHistoryIsNeverTrusted(t *testing.T) {
 	must(t, err)
 	defer logFile.Close()
 	n.Logger = slog.New(slog.NewTextHandler(logFile, nil))
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), c.patience()/2)
 	defer cancel()
 	if err := Run(ctx, n); err == nil {
 		t.Error("the member does not stop")
@@ -355,7 +360,7 @@ func TestAMemberWhoseRecordDiffersFromTheLeadersStops(t *testing.T) {
 	must(t, err)
 	n.AnchorDir = filepath.Join(earlier, "anchors")
 	must(t, os.Remove(raftlog.AnchorPath(n, 0))) // It could stop the others first.
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), c.patience()/2)
 	defer cancel()
 	if err := Run(ctx, n); !errors.Is(err, verdictstore.ErrFork) {
 		t.Fatalf("the member with another record ended with: %v", err)

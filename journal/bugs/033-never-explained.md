@@ -4,7 +4,7 @@
 - **Found by:** reading the journal and the documents
 - **Kind:** broken promise
 - **Known issue:** In long runs on separate machines, promises twice broke for no known cause, and a follower once
-  stayed behind for two minutes. Nobody has shown that memory stops growing in a long run (G18, G42).
+  stayed behind for two minutes. Neither recurred in an hour at 100,000 a second, at whose end memory and disks still grew slowly with the accounts (G18, G42).
 - **No test:** No way to cause it is known.
 - **How it showed:** A hand-over refused 16,343 requests. 3,636 promises broke 3 s after a one-way partition had healed,
   578 broke with no fault, and a follower was behind for 123 s.
@@ -17,7 +17,9 @@
 - **Test:** `TestALeaderDoesNotHandOverToAFollowerWithAStaleSettlementStatus`. The tester's script now passes. No test
   shows the other three, because no way to cause them is known.
 - **What remains:** In long runs on separate machines, promises twice broke without a known cause, and were paid. A
-  follower once stayed behind for two minutes.
+  follower once stayed behind for two minutes. In [an hour at 100,000 a second](../runs/machines-of-release-6.md#the-hour), no promise
+  broke, and the leader's memory grew by 3% in the second half. A follower whose host withholds half of its cores does fall behind
+  ([bug 3340](3340-a-starved-follower-makes-a-failover-slow.md)).
 - **Also reported as 1531, 1533, 1534, 1536, 1538 and 1540:** These events of earlier releases left no logs, and were
   not reproduced: two failed audits on an overloaded machine, a gap of 13 s after a restart, one `nonce_too_high` after
   a pause, a batch that had no answer 700 ms after SIGTERM, and a soak whose memory may still have grown at 7,354 MiB.

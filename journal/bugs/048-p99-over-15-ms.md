@@ -3,7 +3,7 @@
 - **State:** open
 - **Found by:** reading the journal and the documents
 - **Kind:** slow or stopped
-- **Known issue:** At full load the p99 latency can be [above the target of 15 ms](../../docs/performance.md) (G41).
+- **Known issue:** At full load the p99 latency can be [above the target of 15 ms](../../docs/performance.md). Now and then receipts pause for about half a second, for no known cause (G41).
 - **No test:** It is a latency, which depends on the machine.
 - **How it showed:** At 40,000 requests a second, the previous version met it in some runs and missed it in others.
 - **Cause:** On virtual machines, the host takes cores away. The fixes of bugs 17 and 19 then added two round trips to

@@ -7,4 +7,4 @@
 - **Cause:** Only the leader was asked for a promise that no chain had seen, and only by the ID of a request with one leg.
 - **Fix:** The look-up asks [the resolver](../resolver.md), which searches the record and the sequencers by any leg's hash.
 - **Cost:** The look-up of an unknown hash also reads from an oracle and a sequencer.
-- **Test:** `TestEveryEntranceTellsTheFateOfAnOldRequest`
+- **Test:** `TestEveryEntranceTellsTheFateOfAnOldRequest`, `TestTheLostLegOfABundleIsNotNull`

@@ -1,10 +1,7 @@
 # 1565. A promise is broken and paid, and its transaction lands afterwards
 
-- **State:** partly fixed
+- **State:** limit
 - **Found by:** a review of the documented limits
-- **Kind:** wrong answer
-- **Known issue:** The transaction of a promise that is broken and paid can still land, and without `{exact: true}` its look-up says
-  `broken`. Check each leg before you pay anew (G2).
 - **How it showed:** A chain that was away for over 30 s seals its overdue blocks with their legs. A user who has paid anew
   pays twice.
 - **Cause:** The verdict comes at the deadline, whether or not the chain has sealed.
@@ -17,12 +14,16 @@
   has no record that undoes a leg. The first needs a rule by which settlement rejects a late block, and the others need
   new formats. A voided leg would also split a bundle whose other legs have landed. The patch was not run on real
   processes.
-- **Test:** `TestEveryEntranceTellsTheFateOfAnOldRequest` and `TestAPromiseWhoseLegLandsLateIsNotCalledBroken`.
+- **Test:** `TestEveryEntranceTellsTheFateOfAnOldRequest`, `TestAPlainLookUpCallsNoLegMissedThatHasLandedOrMay` and `TestAPromiseWhoseLegLandsLateIsNotCalledBroken`.
 - **Later:** With `{exact: true}`, the stage is `broken` only if every leg has missed, and otherwise `paid`. Both clients and
   `keelhaul lookup` report that. The form without the option keeps its values, since the API's shapes are fixed. To be sure that
   a leg never lands, its sender uses its nonce. See [replacing-by-nonce.md](../replacing-by-nonce.md).
-- **Weighed:** The plain look-up could say `paid` only once every leg has landed. But it would say `broken` before that, and again while
-  the chain is silent, so its stage would go back (G54). Only the stages of `exact` avoid that. Release 5 documents `broken` for those cases, so
-  making them the default would leave its programs waiting for ever. It needs a release that may break the API.
-- **Still open:** The leg still lands, and the attempt names fixes that were not built. For the look-up without the option,
-  `TestAPlainLookUpDoesNotCallAPromiseBrokenWhoseLegHasLanded` is expected to fail.
+- **Limit:** No form of the look-up calls a leg dead that can land. The plain form's `broken` is true of the *promise*, whose penalty has been paid, and
+  every such answer has `legs`, which says `landed` or `open` of such a transaction. Release 5 documents just that, and says to pay anew only for a
+  leg that has `missed`. Both clients and the command line ask in the plain form, and report `paid`.
+  - **No other stage would do.** Release 5 says that a promise ends as `final` or `broken`, so its programs wait for one of the two. Take a promise that was paid,
+    and whose leg has landed since. Nothing about it will ever change. `final` would say that it was honored, which is false. Any third stage,
+    an error or null would leave those programs waiting for ever. Only `broken` is left.
+  - **The leg cannot be kept from landing.** Take two runs in which a chain seals the leg's block in time, and shows it to its users. In one it then loses
+    its link to settlement until after the deadline. The chain cannot tell them apart when it seals, so it shows the block in both. Settlement cannot tell the
+    second run from one with a dead chain, so it pays at the deadline. Either a block that was shown is then undone, with all its other legs, or the paid leg lands.

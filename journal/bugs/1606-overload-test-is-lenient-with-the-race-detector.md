@@ -11,5 +11,8 @@
 - **Fix:** None. A second run, without the detector, demands the queue's refusal, and `make test` has that run.
   An independent check found no other allowance in the test. A second test was built and dropped: it paused all
   sequencers during the same flood, so that a queue would form at any speed of parsing. In three runs of three, without the
-  detector, it counted no refusal by the queue. The cause was not traced.
+  detector, it counted no refusal by the queue. The likely cause is that a leader's longest pause does not count as overload.
+  A [third](../overload-under-the-race-detector.patch) drops the allowance, and puts the gateway 800 ms from the other nodes, so that it
+  forwards little on any machine. On five cores it passed four times, in 17 to 70 s of the 90 that a step may take, and a fifth run was cut short.
+  In spells of 25 s nearly all of the flood that was parsed got `outcome_unknown`, for no known cause. It could fail by chance, and was not taken.
 - **What remains:** No test on real processes shows the gateway's queue refusing a flood under the race detector.

@@ -1,12 +1,14 @@
 # 3240. On slow links, the leader carries less than in release 5
 
-- **State:** open
+- **State:** partly fixed
 - **Found by:** [runs on separate machines](../runs/machines-of-release-6.md)
 - **Kind:** slow or stopped
-- **Known issue:** The leader sends 2,260 bytes for each request. Where its link is the limit, a network serves about two thirds of what release 5 did.
+- **Known issue:** The leader sends 2,280 bytes for each request, where release 5 sent as few as 300 under heavy load. So a link of 175 MB/s carries only 77,000 requests a second.
 - **No test:** It is a rate, which depends on the machines.
 - **How it showed:** Of 100,000 requests a second, 56,000 and 53,000 were served. Release 5 reached about 85,000 on the same machines.
-- **Cause:** [Frames take one path](../one-path.md). Release 5 had a second, on which the gateways sent them to the followers, who delivered the legs.
-- **Fix:** None. Followers could always deliver the legs, if entries carried the gateways' hints. Or gateways could always copy their frames.
-- **Cost:** none
-- **Test:** None.
+- **Cause:** There are two. [Frames take one path](../one-path.md), so the leader sends more. And once its commits took over 50 ms, it
+  [placed entries anew at every cut-off](../where-the-time-goes-on-machines.md#the-fix), and left its links idle meanwhile.
+- **Fix:** Late entries that recur keep a commit margin. With sequencers that lose 40% of their time, 96,000 to 99,000 are served, against mostly 78,000 to 92,000 before, and 91,000 to 97,000 by release 5.
+- **Cost:** While commits are slow, blocks close up to 550 ms earlier, and large penalties may not be on sale.
+- **Test:** `TestCommitsThatAreOftenSlowAreNotPlacedAnewAtEveryCutOff`, which fails without the fix.
+- **What remains:** The bytes. Followers could deliver the legs, if entries carried the gateways' hints. Or gateways could always copy their frames.

@@ -1,13 +1,10 @@
 # 3242. `keelhaul leave` can take a disk that differs from the final blocks
 
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent check, by reading
-- **Kind:** wrong answer
-- **Known issue:** `keelhaul leave` compares only the height of its disk with settlement's, and goes on with a warning if settlement takes over 3 s.
-  So an old disk, or one with blocks that a successor has undone, can bring withdrawn ether back onto the departed chain.
-- **No test:** It has not been reproduced yet.
-- **How it showed:** `cmd/keelhaul/moving.go` drops the final block's hash. The joining test also tries again after that warning, even if the old disk was taken.
-- **Cause:** A chain must be able to leave a dead network, and silence is taken for that.
-- **Fix:** None. Compare the hash, and ask for a flag when settlement is silent.
-- **Cost:** none
-- **Test:** None.
+- **How it showed:** `leave` compared only the height of its disk with settlement's, and went on with a warning if settlement took over 3 s. So an old disk,
+  or one with blocks that a successor had undone, could bring withdrawn ether back. The joining test tried again after that warning.
+- **Cause:** A chain must be able to leave a dead network, and silence was taken for that.
+- **Fix:** The disk must lead through the final block's hash, and call no later block final. Silence is an error.
+- **Cost:** Leaving a dead network needs `--lose-chain-blocks`.
+- **Test:** `TestAChainJoinsAndLeavesWithItsState`, which no longer tries again.

@@ -746,7 +746,7 @@ The command removes the last three from a bug that is no longer open.
 | 1510 | [A promise that an override had lost looked like none](1510-lost-promise-reads-null.md) | fixed |
 | 1511 | [`pending` counted a leg that its chain had lost](1511-pending-nonce-counts-a-lost-leg.md) | fixed |
 | 1512 | [A repair takes one member's verdicts on trust](1512-a-repair-takes-one-members-verdicts-on-trust.md) | partly fixed |
-| 1513 | [Small departures from Ethereum's nodes](1513-small-departures-from-ethereum.md) | partly fixed |
+| 1513 | [Small departures from Ethereum's nodes](1513-small-departures-from-ethereum.md) | limit |
 | 1514 | [The audit passed over a chain that did not add up its accounts](1514-audit-passes-over-a-chain.md) | fixed |
 | 1515 | [Full disks stopped all members at once, with promises open](1515-full-disks-stopped-all-members.md) | fixed |
 | 1516 | [Some stores grow without bound](1516-some-stores-grow-without-bound.md) | open |
@@ -769,7 +769,7 @@ The command removes the last three from a bug that is no longer open.
 | 1559 | [A promise that was pruned looked like none](1559-pruned-promise-reads-null.md) | fixed |
 | 1562 | [`keelhaul send` left its bundles unbound](1562-send-leaves-bundles-unbound.md) | fixed |
 | 1563 | [The sequencers take an EVM chain's credits on trust](1563-evm-credits-are-taken-on-trust.md) | open |
-| 1565 | [A promise is broken and paid, and its transaction lands afterwards](1565-broken-promise-may-still-land.md) | partly fixed |
+| 1565 | [A promise is broken and paid, and its transaction lands afterwards](1565-broken-promise-may-still-land.md) | limit |
 | 1568 | [A receipt could not be fetched again while its signer was down](1568-receipt-needs-its-signer.md) | fixed |
 | 1569 | [A successor forgot pauses and `finish-upgrade`](1569-successor-forgets-pauses-and-the-release.md) | fixed |
 | 1570 | [`pending` ignored promises on an EVM chain, and cannot always be spent on a slow one](1570-pending-credit-on-a-slow-chain.md) | partly fixed |
@@ -797,7 +797,7 @@ The command removes the last three from a bug that is no longer open.
 | 1600 | [A sender is refused until finality, although its legs land](1600-a-sender-is-refused-though-its-legs-land.md) | fixed |
 | 1601 | [A wallet's "nonce too low" takes about ten round trips to its chain](1601-nonce-too-low-takes-many-round-trips.md) | open |
 | 1602 | [A network that is ready and has served may refuse again for seconds](1602-a-settled-network-still-refuses.md) | open |
-| 1603 | [The schedule `changes` is judged more loosely than the guarantees say](1603-the-schedule-changes-is-judged-loosely.md) | partly fixed |
+| 1603 | [The schedule `changes` is judged more loosely than the guarantees say](1603-the-schedule-changes-is-judged-loosely.md) | fixed |
 | 1604 | [The load generator takes back the nonces of a doomed bundle at once](1604-the-load-generator-repairs-nonces-at-once.md) | fixed |
 | 1605 | [The model of overload passed a wait of 350 ms in silence](1605-overload-model-passed-350-ms.md) | fixed |
 | 1606 | [With the race detector, the test of overload passes though the queue never refuses](1606-overload-test-is-lenient-with-the-race-detector.md) | open |
@@ -1067,13 +1067,13 @@ The command removes the last three from a bug that is no longer open.
 | 2920 | [On very slow disks, one queued commit refuses all held requests](2920-very-slow-disks-refuse-after-a-queued-commit.md) | fixed |
 | 2921 | [After a silent leader at the peak, load is refused for seconds](2921-a-silent-leader-at-the-peak.md) | partly fixed |
 | 2922 | [A leader that is starved half of the time stays, if its machine has no idle core](2922-half-starved-leader-on-a-full-host.md) | open |
-| 3000 | [On a busy EVM chain, a leg without funds holds up its sender's next requests](3000-a-leg-without-funds-holds-up-its-sender.md) | open |
+| 3000 | [On a busy EVM chain, a leg without funds holds up its sender's next requests](3000-a-leg-without-funds-holds-up-its-sender.md) | fixed |
 | 3100 | [A backlog of slow legs that read their parent's hash earns penalties](3100-backlog-of-slow-legs-runs-twice.md) | fixed |
 | 3101 | [The stream of results stands still while slow legs are waiting](3101-stream-stands-still-in-a-backlog.md) | fixed |
 | 3102 | [The estimate of a payment to a precompile is too low](3102-estimate-of-a-payment-to-a-precompile.md) | fixed |
-| 3103 | [A call without jumps runs on after its turn has ended](3103-call-without-jumps-runs-on.md) | open |
+| 3103 | [A call without jumps runs on after its turn has ended](3103-call-without-jumps-runs-on.md) | limit |
 | 3104 | [A pruned block reads as null by its hash](3104-pruned-block-reads-as-null.md) | fixed |
-| 3105 | [An engine that loses its disk behind a backlog of slow contracts misses deadlines](3105-lost-engine-behind-slow-contracts.md) | open |
+| 3105 | [An engine that loses its disk behind a backlog of slow contracts misses deadlines](3105-lost-engine-behind-slow-contracts.md) | fixed |
 | 3106 | [A request that fails its estimate spoils those after it](3106-failed-request-spoils-later-estimates.md) | fixed |
 | 3120 | [The operator can take a user's withdrawal as its own deposit](3120-operator-takes-a-withdrawal-as-a-deposit.md) | fixed |
 | 3121 | [`leave` undoes final blocks unasked](3121-leave-undoes-final-blocks-unasked.md) | fixed |
@@ -1082,14 +1082,36 @@ The command removes the last three from a bug that is no longer open.
 | 3124 | [A chain's own ether buys penalties that another chain's surety pays](3124-own-ether-bets-on-another-surety.md) | open |
 | 3125 | [In a successor, a removed chain holds up every list of open promises](3125-removed-chain-holds-up-open-promises.md) | fixed |
 | 3160 | [A fault that begins or ends just as its node dies ends the bench's run](3160-a-fault-that-meets-a-dying-node-ends-the-run.md) | fixed |
-| 3161 | [A failover during a fetch makes the follower fetch the same checkpoint again](3161-a-failover-makes-a-follower-fetch-its-checkpoint-twice.md) | open |
+| 3161 | [A failover during a fetch makes the follower fetch the same checkpoint again](3161-a-failover-makes-a-follower-fetch-its-checkpoint-twice.md) | fixed |
 | 3180 | [A flood of requests of 600 to 1,000 bytes undoes the cut of the budget](3180-flood-of-mid-sized-requests-undoes-the-cut.md) | fixed |
 | 3181 | [Behind a leader that is outbid now and then, and stays, a flood is not shed](3181-outbid-leader-that-stays-sheds-nothing.md) | fixed |
-| 3182 | [A cut of the budget starves a leader whose round trip has just grown to 300 ms](3182-cut-starves-a-leader-that-has-just-become-distant.md) | open |
+| 3182 | [A cut of the budget starves a leader whose round trip has just grown to 300 ms](3182-cut-starves-a-leader-that-has-just-become-distant.md) | fixed |
 | 3183 | [Near the capacity of a crowded host, the lead goes round for stalls that any leader has](3183-lead-goes-round-on-a-crowded-host.md) | open |
 | 3230 | [A successor tells clients to wait for a chain that had been removed](3230-successor-waits-for-a-removed-chain.md) | fixed |
-| 3240 | [On slow links, the leader carries less than in release 5](3240-the-leaders-link-sets-a-lower-ceiling.md) | open |
-| 3241 | [A successor credits a chain's forged transfer beyond the cap on withdrawals](3241-a-successor-credits-forged-transfers-beyond-the-cap.md) | open |
-| 3242 | [`keelhaul leave` can take a disk that differs from the final blocks](3242-leave-can-take-an-undone-history.md) | open |
+| 3240 | [On slow links, the leader carries less than in release 5](3240-the-leaders-link-sets-a-lower-ceiling.md) | partly fixed |
+| 3241 | [A successor credits a chain's forged transfer beyond the cap on withdrawals](3241-a-successor-credits-forged-transfers-beyond-the-cap.md) | fixed |
+| 3242 | [`keelhaul leave` can take a disk that differs from the final blocks](3242-leave-can-take-an-undone-history.md) | fixed |
+| 3300 | [A chain without ether leaves before it has credited its payouts](3300-an-empty-chain-leaves-before-its-payouts.md) | fixed |
+| 3301 | [A waiting withdrawal hides an undone refund](3301-a-withdrawal-hides-an-undone-refund.md) | fixed |
+| 3302 | [A team cannot leave from a copy without the operator's directory](3302-a-team-cannot-leave-from-a-copy.md) | fixed |
+| 3303 | [The operator signs a team's surety without seeing its chain](3303-the-operator-signs-a-surety-for-a-hidden-chain.md) | open |
+| 3304 | [A look-up goes back to an older promise once the renewed leg has landed](3304-a-look-up-goes-back-to-an-older-promise.md) | fixed |
+| 3305 | [A chain that has rebuilt after a split calls two old blocks lost](3305-a-rebuilt-chain-calls-old-blocks-lost.md) | open |
+| 3340 | [A follower that is short of cores makes a failover take seconds](3340-a-starved-follower-makes-a-failover-slow.md) | open |
+| 3341 | [A subscriber to `sequenced` got only about 25,000 promises a second](3341-a-subscriber-to-sequenced-falls-behind.md) | open |
+| 3360 | [In a slow moment, clients go back to a gateway that is still distant](3360-clients-go-back-to-a-distant-gateway.md) | fixed |
+| 3361 | [A flood at one gateway makes a long queue for a busy other](3361-a-flood-at-one-gateway-makes-a-queue-for-all.md) | fixed |
+| 3362 | [A gateway that starts in a flood keeps the leader's queue long](3362-a-gateway-that-starts-in-a-flood-keeps-its-queue.md) | fixed |
+| 3363 | [Behind a long round trip that is new to the gateways, a flood is served under 80% of the capacity](3363-a-flood-behind-a-long-round-trip.md) | open |
+| 3440 | [A gateway without connections to a distant chain serves a tenth of its capacity in a flood of reads](3440-flood-of-reads-without-connections.md) | open |
+| 3441 | [One address's look-ups take a quarter of a sequencer's core](3441-look-ups-cost-a-sequencer-too-much-again.md) | fixed |
+| 3460 | [The late repeat of a paid request is told that its nonce may be spent](3460-a-paid-request-is-told-to-wait.md) | fixed |
+| 3461 | [A long list of first balances slows every start](3461-a-long-alloc-slows-every-start.md) | fixed |
+| 3462 | [A calm network with an EVM chain refuses some requests for the next block](3462-a-calm-network-refuses-for-the-next-block.md) | open |
+| 3463 | [A chain's orderly restart refuses requests whose blocks are open](3463-a-chains-restart-refuses-requests.md) | open |
+| 3464 | [`add-member` gives up if its new member is unready for a moment](3464-add-member-gives-up-on-a-moment.md) | open |
+| 3465 | [Nodes that catch up at full load overrun the limits on time, if all share one disk](3465-catching-up-on-a-shared-disk.md) | open |
+| 3500 | [After a void position, past rewards are weighed by the wrong receipts](3500-past-rewards-take-the-wrong-receipts.md) | fixed |
+| 3501 | [A payout and a contract's payment do not count together](3501-a-payout-and-a-contracts-payment-do-not-count-together.md) | fixed |
 
 <!-- end of generated -->

@@ -40,7 +40,7 @@ disk.
 | bytes written for each receipt | 4,300 |
 
 The two figures for memory under load do not show where it levels off.
-[Architecture](../../docs/architecture.md#bounds) has the bounds behind G42.
+[Architecture](../../docs/architecture.md#what-a-sequencer-stores) has the bounds behind G42.
 
 ## Higher rates on separate machines
 
@@ -134,7 +134,7 @@ from one IP address and from 200. There was no election and no broken promise, a
   broke 62 ([bug 18](../bugs/018-paused-leader-signs-for-sealed-blocks.md)).
 - **After a power cut, service waits for every sequencer**, every settlement member and every chain that was running
   ([bug 24](../bugs/024-majority-waits.md)). See
-  [replication.md](../../docs/replication.md#when-too-few-replicas-are-trusted).
+  [architecture.md](../../docs/architecture.md#when-too-few-replicas-are-trusted).
 - **Service returns slowly after a power cut of all machines.** On separate machines it came back 3.8 s after the last
   sequencer had started, because the settlement members took 4.6 s to be ready
   ([bug 30](../bugs/030-limits-on-restarts.md)).

@@ -45,3 +45,16 @@ One part of each fix was taken out again, and the bug's test run. It then failed
 
 `TestAnyOneAnchorKeepsSequencersDownWhoseDisksAllWentBack`, of bug 690, still passed with the anchors ignored, because its
 settlement was a witness too. It now has no other witness, and fails without them.
+
+## In release 6, the simulation finds the other three
+
+Each was put back by the same edit of one line as above, and ordinary seeds were played.
+
+| Bug | What the stories now do | Found in |
+| --- | --- | --- |
+| 1302 | After a member has joined, half of the stories order a removal while too many of the others are cut from a chain. It must be refused. | Seed 13, the second that changes replicas |
+| 1333 | Users name `maxBlocksAhead`, and the judge holds each promise against what `keelhaul_slots` said just before the call, plus the second that the API allows. It passes over faults of the gateway, of clocks and of links. | Seed 4, behind slow disks: block 87, where 82 was the last |
+| 1384 | One story of upkeep in eight puts a chain 250 ms from a gateway, measures how many reads that relays, and then offers three times as many. | Seed 22, the sixth of upkeep: 68 reads a second, of 379 |
+
+The first flood began without connections, and failed on the sound code too. That is [bug 3440](../bugs/3440-flood-of-reads-without-connections.md),
+which keeps that story as an expected failure.

@@ -8,7 +8,7 @@ penalty paid twice, or a wrong balance on a chain or in a user's ledger account.
 ## The promises
 
 They come from the project's requirements, [recovery](../../docs/recovery.md),
-[replication](../../docs/replication.md) and the [guarantees](../../docs/guarantees.md).
+[replication](../../docs/architecture.md) and the [guarantees](../../docs/guarantees.md).
 
 | | promise | result |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 import { type Client, type Hex, sha256, stringToBytes } from 'viem'
 import { InvalidReceiptError, isBusy, isForGood, isReason, isWrongRequest, KeelhaulError, NetworkReplacedError, type Reason } from './errors.js'
 import { Return, Silences } from './failover.js'
-import { findBetter, Limps } from './limp.js'
+import { isFitAgain, Limps } from './limp.js'
 import { type Access, Link, sharedAccess } from './link.js'
 import { Overflow } from './overflow.js'
 import { pacer, sleep, Turns } from './pacing.js'
@@ -228,7 +228,7 @@ export class EndpointPool {
   }
 
   /**
-   * Prefers the first node again once it has heard from the leader that a chain gets promises, unless it limps. It never
+   * Prefers the first node again once it has heard from the leader that a chain gets promises, and is fit again. It never
    * fails.
    */
   private async returnIfDue() {
@@ -237,7 +237,7 @@ export class EndpointPool {
     const call = new RpcCall([], (slots: { accepting: boolean }[]) => slots.some((slot) => slot.accepting))
     await send(link, { name: 'keelhaul_slots' }, [call], false)
     if (call.outcome.error || !call.outcome.result) return
-    if (await findBetter(link, [this.links[this.preferred % this.links.length] as Link])) return
+    if (!(await isFitAgain(link, this.links[this.preferred % this.links.length] as Link))) return
     this.preferred = 0
     this.toFirst.done()
   }

@@ -27,6 +27,15 @@ function isFarBeside(own: Way, other: Way): boolean {
   return own.toLeaderMs >= Math.max(farLeaderMs, 3 * other.toLeaderMs)
 }
 
+/**
+ * Reports whether a client that has left its own way should come back from the other. That takes more than not to limp: the
+ * margins are half as large, and a delay that both gateways have excuses nothing.
+ */
+export function isFitBeside(own: Way, other: Way): boolean {
+  const isQuicker = other.toGatewayMs + other.toLeaderMs < ((own.toGatewayMs + own.toLeaderMs) * 7) / 8 - 1.5
+  return !isQuicker || own.toLeaderMs < Math.max(farLeaderMs, other.toLeaderMs + farLeaderMs / 2)
+}
+
 /** Measures the way through a gateway, if that answers and has a leader. It never fails. */
 async function probeWay(link: Link, signal: AbortSignal): Promise<Way | undefined> {
   try {
@@ -45,7 +54,7 @@ async function probeWay(link: Link, signal: AbortSignal): Promise<Way | undefine
  * Finds the first of `others` beside which a gateway limps. They are probed only if the leader is far from that gateway. A
  * probe may have to connect, so both are probed again if the other is nearer to the leader.
  */
-export async function findBetter(link: Link, others: readonly Link[]): Promise<Link | undefined> {
+async function findBetter(link: Link, others: readonly Link[]): Promise<Link | undefined> {
   const signal = AbortSignal.timeout(maxCheckMs)
   const first = await probeWay(link, signal)
   if (!first || first.toLeaderMs < farLeaderMs) return undefined
@@ -57,6 +66,23 @@ export async function findBetter(link: Link, others: readonly Link[]): Promise<L
     return other
   }
   return Promise.any(others.map(ifBetter)).catch(() => undefined)
+}
+
+/**
+ * Reports whether a gateway is fit beside the current one, or either does not say where its leader is. A probe may have to
+ * connect, or meet a pause, so the quicker of two counts.
+ */
+export async function isFitAgain(link: Link, current: Link): Promise<boolean> {
+  const signal = AbortSignal.timeout(maxCheckMs)
+  const probeTwice = async (server: Link) => {
+    const first = await probeWay(server, signal)
+    const way = await probeWay(server, signal)
+    return first && way && { ...way, toGatewayMs: Math.min(first.toGatewayMs, way.toGatewayMs) }
+  }
+  const own = await probeTwice(link)
+  if (!own || own.toLeaderMs < farLeaderMs) return !signal.aborted
+  const other = await probeTwice(current)
+  return !other || isFitBeside(own, other)
 }
 
 /** Says when to check whether a client's gateway limps. */

@@ -4,7 +4,7 @@ import { test } from 'node:test'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { createClient, http, zeroHash } from 'viem'
 import { callTimeoutMs, EndpointPool } from '../src/endpoint-pool.js'
-import { limpsBeside, type Way } from '../src/limp.js'
+import { isFitBeside, limpsBeside, type Way } from '../src/limp.js'
 import { Turns } from '../src/pacing.js'
 import { readCases, scripted, serve, serveMethods } from './support.js'
 
@@ -117,8 +117,10 @@ test('a forgotten chain leaves an unknown outcome unknown', async (t) => {
 test('which gateway limps', () => {
   type Row = Record<keyof Way, bigint>
   const wayOf = (row: Row) => ({ toGatewayMs: Number(row.toGatewayMs), toLeaderMs: Number(row.toLeaderMs) })
-  for (const c of readCases<{ about: string; own: Row; other: Row; limps: boolean }>('limps.json'))
+  for (const c of readCases<{ about: string; own: Row; other: Row; limps: boolean; isFit: boolean }>('limps.json')) {
     assert.equal(limpsBeside(wayOf(c.own), wayOf(c.other)), c.limps, c.about)
+    assert.equal(isFitBeside(wayOf(c.own), wayOf(c.other)), c.isFit, c.about)
+  }
 })
 
 test('a client leaves a limping gateway, and comes back', async (t) => {

@@ -2,8 +2,8 @@
 //
 // Legs and seals go to it over a Unix socket, as package engineapi defines them: feed.go sends the legs, and engine.go the
 // seals. catchup.go has it execute the blocks that it has missed, and states.go copies its state. In all else it behaves as geth
-// does. So reads are made on the Engine API's port, which needs a JWT: client.go makes those calls, and blocks.go has the
-// methods. command.go prepares the engine's directory and its command line.
+// does. So reads are made on the Engine API's port, which needs a JWT: client.go makes those calls, blocks.go has the
+// methods, and stopping.go cancels them. command.go prepares the engine's directory and its command line.
 package geth
 
 import (
@@ -80,7 +80,7 @@ func (c Client) Call(ctx context.Context, result any, method string, params ...a
 }
 
 // httpClient uses no proxy, and keeps a connection for each read that the gateways may have under way.
-var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}}
+var httpClient = &http.Client{Transport: &http.Transport{DialContext: dialLingering, MaxIdleConnsPerHost: 256, DisableCompression: true}}
 
 func (c Client) post(ctx context.Context, body, answers any) error {
 	token, err := c.token()

@@ -44,6 +44,8 @@ const (
 	replayPerBlock, replayPerLeg = 2 * time.Millisecond, 100 * time.Microsecond
 	// usualGasPerSecond is how fast usual contracts run.
 	usualGasPerSecond = 500_000_000
+	// leastReplayDivisor gives the part of the grace period that is worth no copy, however late the chain is.
+	leastReplayDivisor = 30
 	// restPerCopy is how many times as long as a copy has taken the node waits before the next.
 	restPerCopy = 8
 	// restartLimit is how long the engine may take to start on an imported copy.
@@ -57,10 +59,31 @@ func (e *Engine) retention() engineapi.Retention {
 	return e.Disk.Retention()
 }
 
-// judgeReplay reports whether contracts of some speed would take half of the grace period for the blocks after one number, up to
-// another, and whether this node has all those that fit into that time.
-func (e *Engine) judgeReplay(after, last promise.BlockNumber, gasPerSecond time.Duration) (isLong, hasBlocks bool) {
-	left := time.Duration(e.genesis.GraceBlocks) * time.Duration(e.genesis.SettlementBlockMs) * time.Millisecond / 2
+// A replayLimit is how long blocks may take to be executed again, by contracts of some speed.
+type replayLimit struct {
+	time         time.Duration
+	gasPerSecond time.Duration
+}
+
+func (e *Engine) grace() time.Duration {
+	return time.Duration(e.genesis.GraceBlocks) * time.Duration(e.genesis.SettlementBlockMs) * time.Millisecond
+}
+
+// limitAfterLoss returns what an engine that loses its disk may have to execute again, so that no promise breaks. The sequencers
+// sell two thirds of the grace period to the slowest contracts. That leaves one third, less the time by which the block after head is
+// overdue, since the engine loses its work on that one too.
+func (e *Engine) limitAfterLoss(now time.Time, head promise.BlockNumber) replayLimit {
+	var overdue time.Duration
+	if b := e.blocks.Current(head); b != nil {
+		overdue = max(0, now.Sub(time.UnixMilli(e.genesis.UndelayedSealMs(e.chain, head+1)+int64(b.Header.DelayMs))))
+	}
+	return replayLimit{max(e.grace()/3-overdue, e.grace()/leastReplayDivisor), genesis.SlowestGasPerSecond}
+}
+
+// judgeReplay reports whether the blocks after one number, up to another, would reach a limit, and whether this node has all those
+// that fit into it.
+func (e *Engine) judgeReplay(after, last promise.BlockNumber, limit replayLimit) (isLong, hasBlocks bool) {
+	left := limit.time
 	for number := after + 1; number <= last && left > 0; number++ {
 		b := e.blocks.Current(number)
 		if b == nil {
@@ -68,7 +91,7 @@ func (e *Engine) judgeReplay(after, last promise.BlockNumber, gasPerSecond time.
 		}
 		legs := uint64(blockstore.Positions(b.Parts))
 		contractGas := b.Header.GasUsed - min(b.Header.GasUsed, legs*params.TxGas)
-		left -= replayPerBlock + time.Duration(legs)*replayPerLeg + time.Duration(contractGas)*time.Second/gasPerSecond
+		left -= replayPerBlock + time.Duration(legs)*replayPerLeg + time.Duration(contractGas)*time.Second/limit.gasPerSecond
 	}
 	return left <= 0, true
 }
@@ -78,7 +101,7 @@ func (e *Engine) keepCopy(ctx context.Context) {
 	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, 5*pollInterval) {
 		copied := e.Disk.State().Block()
 		final, isUrgent := e.Disk.StateWanted()
-		isLong, _ := e.judgeReplay(copied.Number, final.Number, genesis.SlowestGasPerSecond)
+		isLong, _ := e.judgeReplay(copied.Number, final.Number, e.limitAfterLoss(time.Now(), final.Number))
 		if final.Number <= copied.Number || !(isLong || isUrgent) || !e.holdsState(ctx, final) {
 			continue
 		}
@@ -101,11 +124,11 @@ func (e *Engine) holdsState(ctx context.Context, id blockstore.ID) bool {
 // restoreIfQuicker replaces all that the engine holds with a copy, if that spares it a long way from a shared block to the
 // target, or if there is no such way. It returns the block from which the engine goes on.
 func (e *Engine) restoreIfQuicker(ctx context.Context, shared promise.BlockNumber, isShared bool, target promise.BlockNumber) (promise.BlockNumber, error) {
-	speed := time.Duration(usualGasPerSecond)
+	limit := replayLimit{e.grace() / 2, usualGasPerSecond}
 	if shared == 0 { // The engine has nothing to lose.
-		speed = genesis.SlowestGasPerSecond
+		limit = e.limitAfterLoss(time.Now(), target)
 	}
-	isLong, hasBlocks := e.judgeReplay(shared, target, speed)
+	isLong, hasBlocks := e.judgeReplay(shared, target, limit)
 	if isShared && hasBlocks && (!isLong || e.Disk.IsArchive()) {
 		return shared, nil
 	}
@@ -115,7 +138,7 @@ func (e *Engine) restoreIfQuicker(ctx context.Context, shared promise.BlockNumbe
 			return false
 		}
 		// The engine loses its earlier blocks, so a copy that spares it little is left alone.
-		sparesMuch, hasBlocks := e.judgeReplay(shared, id.Number, speed)
+		sparesMuch, hasBlocks := e.judgeReplay(shared, id.Number, limit)
 		return !isShared || sparesMuch || !hasBlocks
 	}
 	file := e.Disk.State()
@@ -123,7 +146,7 @@ func (e *Engine) restoreIfQuicker(ctx context.Context, shared promise.BlockNumbe
 	if !helps(file.Block()) {
 		fetchErr = e.Disk.FetchState(ctx, helps)
 	}
-	_, hasFirstBlocks := e.judgeReplay(0, target, speed)
+	_, hasFirstBlocks := e.judgeReplay(0, target, limit)
 	switch {
 	case helps(file.Block()):
 		return e.restore(ctx, file)

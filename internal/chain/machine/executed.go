@@ -1,7 +1,11 @@
 package machine
 
 import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
@@ -28,6 +32,38 @@ func (c *Chain) describeExecuted() *protocol.Executed {
 		done.Gas += c.gasDone(b)
 	}
 	return done
+}
+
+// describeCredited returns Pong.Credited, for the sealed blocks that are not final.
+func (s *State) describeCredited(senders []common.Address) *protocol.Credited {
+	if !s.Rules().IsEVM() || len(senders) == 0 || len(senders) > protocol.MaxCreditedSenders {
+		return nil
+	}
+	sums := make(map[common.Address]*uint256.Int, len(senders))
+	for _, sender := range senders {
+		sums[sender] = new(uint256.Int)
+	}
+	head := s.Head().Header.Number
+	credited := &protocol.Credited{After: head, Through: head}
+	for _, b := range slices.Backward(s.sealed) {
+		if b.execution == nil { // It is final.
+			break
+		}
+		credited.After--
+		for _, credits := range []evm.Credits{b.Header.Credits(s.genesis), b.execution.Credits} {
+			for address, amount := range credits.All {
+				if sum := sums[address]; sum != nil {
+					sum.Add(sum, &amount)
+				}
+			}
+		}
+	}
+	var encoded evm.Credits
+	for _, sender := range senders {
+		encoded = encoded.Append(sender, sums[sender])
+	}
+	credited.Sums = string(encoded)
+	return credited
 }
 
 // isFullForEthereum reports whether one more position might make an unsealed EVM block invalid, by its size or by its base fee.

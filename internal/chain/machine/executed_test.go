@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
 
 	. "github.com/keelhaul/keelhaul/internal/chain/chaintest"
 	"github.com/keelhaul/keelhaul/internal/chain/engine"
@@ -13,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -51,4 +53,20 @@ func TestAChainVoidsALegFromAnAccountThatBroughtCode(t *testing.T) {
 		table.Bring(tx.From, accounts.Account{Balance: *genesis.Ether(1), BroughtCode: hasCode})
 		Want(t, "whether the leg is executed", StateWith(g, 0, table).executable(new(Block), tx), !hasCode)
 	}
+}
+
+func TestAChainSumsTheCreditsOfTheSealedBlocksThatAreNotFinal(t *testing.T) {
+	g := genesis.Default(GenesisTime)
+	g.Chains[0].UseEVM()
+	s := NewState(g, 0)
+	for number := range promise.BlockNumber(3) {
+		b := &Block{execution: new(engine.Execution)}
+		b.Header.Number = number + 1
+		b.execution.Credits = evm.Credits(nil).Append(Carol, uint256.NewInt(100)).Append(Alice.Address, uint256.NewInt(1<<number))
+		s.sealed = append(s.sealed, b)
+	}
+	s.Finalize(1)
+	sums := evm.Credits(nil).Append(Alice.Address, uint256.NewInt(2+4)).Append(Bob.Address, new(uint256.Int))
+	Want(t, "the answer", *s.describeCredited([]common.Address{Alice.Address, Bob.Address}), protocol.Credited{After: 1, Through: 3, Sums: string(sums)})
+	Want(t, "the answer to no question", s.describeCredited(nil), nil)
 }

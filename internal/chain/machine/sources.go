@@ -335,6 +335,7 @@ func (c *Chain) sendPong(now time.Time, r *replica) {
 		Stalled:   c.isStalled(now),
 		CutOff:    c.isCutOff(now),
 		Executed:  c.describeExecuted(),
+		Credited:  s.describeCredited(ping.Unfunded),
 		Forgotten: s.sealed[0].Header.Number,
 	})
 }

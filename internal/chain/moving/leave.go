@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	"github.com/keelhaul/keelhaul/internal/chain/salvage"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
@@ -33,8 +35,8 @@ type Departure struct {
 	Chain   int
 	// From is the data directory of a stopped node, or a member's or a backup's copy. ImportDir is as in config.Network.
 	From, ImportDir string
-	// Final is the chain's last final block, or 0. From must reach it.
-	Final promise.BlockNumber
+	// Final is the chain's last final block, which From must have, or nil.
+	Final *blockstore.ID
 	// Program is the engine's.
 	Program string
 	// Out must not exist. It appears at once, when it is whole.
@@ -86,12 +88,19 @@ func (d *Departure) copyBlocks(dir string) (last blockstore.ID, err error) {
 	if stopped.Saved.Final.ChainID != rules.ChainID || stopped.Last() == 0 {
 		return last, fmt.Errorf("%s has no blocks of %s", d.From, rules.Name)
 	}
-	if stopped.Last() < d.Final {
-		return last, fmt.Errorf("%s ends with block %d, and block %d is final: %w", d.From, stopped.Last(), d.Final, ErrBehind)
+	history := salvage.Salvage{Genesis: d.Genesis, Chain: d.Chain, Disks: []*salvage.StoppedDisk{stopped}}
+	if d.Final != nil {
+		if stopped.Last() < d.Final.Number {
+			return last, fmt.Errorf("%s ends with block %d, and block %d is final: %w", d.From, stopped.Last(), d.Final.Number, ErrBehind)
+		}
+		history.Final = map[promise.BlockNumber]common.Hash{d.Final.Number: d.Final.Hash}
 	}
-	remains, err := salvage.Salvage{Genesis: d.Genesis, Chain: d.Chain, Disks: []*salvage.StoppedDisk{stopped}}.Run()
+	remains, err := history.Run()
 	if err != nil {
 		return last, err
+	}
+	if d.Final != nil && remains.LastProven() != d.Final.Number { // A disk that proves a later block is from before a recovery.
+		return last, fmt.Errorf("%s is damaged or has another history than the final block %d: %w", d.From, d.Final.Number, ErrBehind)
 	}
 	header := remains.Head()
 	if header.Number < stopped.Last() {

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/math"
 
+	"github.com/keelhaul/keelhaul/internal/chain/history"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
@@ -17,10 +18,10 @@ const maxFeeHistory = 1024
 
 // A feeHistory is the result of eth_feeHistory.
 type feeHistory struct {
-	Oldest   hexutil.Uint64     `json:"oldestBlock"`
-	BaseFees []hexutil.Uint64   `json:"baseFeePerGas"`
-	Ratios   []float64          `json:"gasUsedRatio"`
-	Rewards  [][]hexutil.Uint64 `json:"reward,omitempty"`
+	Oldest   hexutil.Uint64   `json:"oldestBlock"`
+	BaseFees []hexutil.Uint64 `json:"baseFeePerGas"`
+	Ratios   []float64        `json:"gasUsedRatio"`
+	Rewards  [][]hexutil.U256 `json:"reward,omitempty"`
 }
 
 // feeHistory answers eth_feeHistory. The base fee is the same in every block.
@@ -55,26 +56,40 @@ func (a *api) feeHistory(ctx context.Context, p jsonrpc.Params) (any, error) {
 		return nil, err
 	}
 	first := max(end-length, min(oldest, end-1))
-	fees := feeHistory{
-		Oldest:   hexutil.Uint64(first),
-		BaseFees: []hexutil.Uint64{hexutil.Uint64(a.rules.HeaderBaseFee())},
-		Ratios:   []float64{},
-	}
+	var blocks []*history.Block
 	for number := first; number < end; number++ {
 		b, err := a.history.Block(number)
 		if err != nil {
 			return nil, err
 		}
-		fees.BaseFees = append(fees.BaseFees, fees.BaseFees[0])
+		blocks = append(blocks, b)
+	}
+	rewards := a.neededRewards
+	if !newest.isLatest() && len(percentiles) > 0 {
+		rewards, blocks = a.paidRewards, withinRewardsGas(blocks)
+	}
+	fees := feeHistory{
+		Oldest:   hexutil.Uint64(end) - hexutil.Uint64(len(blocks)),
+		BaseFees: slices.Repeat([]hexutil.Uint64{hexutil.Uint64(a.rules.HeaderBaseFee())}, len(blocks)+1),
+		Ratios:   []float64{},
+	}
+	for _, b := range blocks {
 		fees.Ratios = append(fees.Ratios, float64(b.Header.GasUsed)/float64(a.history.EthereumHeader(b).GasLimit))
 		if len(percentiles) > 0 {
-			// Wallets choose their tip from the rewards, so every reward is the tip that is needed now. The tips that
-			// were paid would mislead them, because a high one buys a penalty, and no better place.
-			tip := hexutil.Uint64(a.leastTip() + a.chain.Tip())
-			fees.Rewards = append(fees.Rewards, slices.Repeat([]hexutil.Uint64{tip}, len(percentiles)))
+			row, err := rewards(ctx, b, percentiles)
+			if err != nil {
+				return nil, err
+			}
+			fees.Rewards = append(fees.Rewards, row)
 		}
 	}
 	return fees, nil
+}
+
+// neededRewards returns the tip that is needed now, for every percentile. Wallets take their tip from the rewards up to "latest" or
+// "pending". The tips that were paid are too low for that after empty blocks and in a surge, and too high if one has bought a penalty.
+func (a *api) neededRewards(_ context.Context, _ *history.Block, percentiles []float64) ([]hexutil.U256, error) {
+	return slices.Repeat([]hexutil.U256{{a.leastTip() + a.chain.Tip()}}, len(percentiles)), nil
 }
 
 func checkPercentiles(percentiles []float64) error {

@@ -93,7 +93,7 @@ func (s *logSearch) searchPart(ctx context.Context) error {
 		s.Next = apitypes.LogPlace{Block: end}
 		return nil
 	}
-	return s.costly.Do(ctx, func() error { return s.searchInGeth(ctx, end) })
+	return inEngine(ctx, s.costly, func(ctx context.Context) error { return s.searchInGeth(ctx, end) })
 }
 
 // mostLogs returns about how many logs a block can have, which has some.

@@ -332,7 +332,19 @@ func (r *gethReads) inTurn(read gethRead) gethRead {
 	}
 }
 
-// execute makes a read once it has its turn among the costly ones. The turn ends after engineapi.ReadTimeout, which the engine
+// inEngine runs work, which calls the engine with the context that it gets, in its turn. If a call is canceled, the turn lasts until the
+// engine has stopped it. A client that leaves would otherwise take more of the engine's cores than there are turns.
+func inEngine(ctx context.Context, turns *fairqueue.Queue, work func(context.Context) error) error {
+	turn, err := turns.Take(ctx)
+	if err != nil {
+		return err
+	}
+	watched, afterStop := geth.WatchCalls(ctx)
+	defer afterStop(turn.Release)
+	return work(watched)
+}
+
+// execute makes a read once it has its turn among the costly ones. It is canceled after engineapi.ReadTimeout, which the engine
 // itself applies only to eth_call.
 func (r *gethReads) execute(ctx context.Context, read func(context.Context) (jsonrpc.Encoded, error)) (jsonrpc.Encoded, error) {
 	return r.executeIn(ctx, r.costly, read)
@@ -341,13 +353,13 @@ func (r *gethReads) execute(ctx context.Context, read func(context.Context) (jso
 func (r *gethReads) executeIn(
 	ctx context.Context, turns *fairqueue.Queue, read func(context.Context) (jsonrpc.Encoded, error),
 ) (result jsonrpc.Encoded, err error) {
-	err = turns.Do(ctx, func() error {
-		limited, cancel := context.WithTimeout(ctx, engineapi.ReadTimeout)
+	err = inEngine(ctx, turns, func(watched context.Context) error {
+		limited, cancel := context.WithTimeout(watched, engineapi.ReadTimeout)
 		defer cancel()
 		// The call is to blame for a timeout only if geth has answered something else meanwhile.
 		var wasWorking atomic.Bool
 		defer time.AfterFunc(engineapi.ReadTimeout/2, func() {
-			probing, cancel := context.WithTimeout(limited, engineapi.ReadTimeout/4)
+			probing, cancel := context.WithTimeout(ctx, engineapi.ReadTimeout/4)
 			defer cancel()
 			_, err := r.client.BlockAt(probing, "latest")
 			wasWorking.Store(err == nil)

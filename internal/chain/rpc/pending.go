@@ -111,7 +111,7 @@ func (r *gethReads) logsThroughPending(ctx context.Context, f *logFilter) (any, 
 		return nil, err
 	}
 	var encoded jsonrpc.Encoded
-	err = r.costly.Do(ctx, func() error {
+	err = inEngine(ctx, r.costly, func(ctx context.Context) error {
 		encoded, err = r.pass(ctx, func() (json.RawMessage, error) {
 			return r.client.PendingLogs(ctx, hexutil.Uint64(max(from, latest+1)), f.Filter())
 		})

@@ -6,7 +6,6 @@
 package evm
 
 import (
-	"cmp"
 	"encoding/json"
 	"maps"
 	"math/big"
@@ -50,16 +49,25 @@ func Decode(encoded genesis.EncodedHeader) (*types.Header, error) {
 
 // GenesisHeader returns the header of a chain's block 0. Its extra data ties the chain to its network.
 func GenesisHeader(g *genesis.Genesis, chain int) *types.Header {
-	var accounts []trieEntry
-	for address, a := range firstAccounts(g, chain) {
-		value := encode([]any{a.Nonce, a.Balance, storageRoot(a.Storage), crypto.Keccak256(a.Code)})
-		accounts = append(accounts, newTrieEntry(crypto.Keccak256(address[:]), value))
-	}
 	h := NewHeader()
 	h.Number, h.Time, h.Extra = new(big.Int), uint64(g.SealMs(chain, 0)/1000), g.Origin().Bytes()
-	h.Root, h.TxHash, h.ReceiptHash = trieRoot(accounts), types.EmptyTxsHash, types.EmptyReceiptsHash
-	h.Root = cmp.Or(g.Chains[chain].BroughtRoot, h.Root)
+	h.Root, h.TxHash, h.ReceiptHash = g.Chains[chain].BroughtRoot, types.EmptyTxsHash, types.EmptyReceiptsHash
+	if !g.Chains[chain].HasBroughtState() {
+		h.Root = g.FirstRoot(chain, func() common.Hash { return stateRoot(firstAccounts(g, chain)) })
+	}
 	return h
+}
+
+func stateRoot(alloc types.GenesisAlloc) common.Hash {
+	accounts := make([]trieEntry, 0, len(alloc))
+	for address, a := range alloc {
+		storage, code := types.EmptyRootHash, types.EmptyCodeHash
+		if len(a.Storage) > 0 || len(a.Code) > 0 {
+			storage, code = storageRoot(a.Storage), crypto.Keccak256Hash(a.Code)
+		}
+		accounts = append(accounts, newTrieEntry(crypto.Keccak256(address[:]), encode([]any{a.Nonce, a.Balance, storage, code})))
+	}
+	return trieRoot(accounts)
 }
 
 // vaultCode reverts unless the transaction's own sender has called it. Ether from a contract could be no deposit, and would be out of

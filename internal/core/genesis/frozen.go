@@ -17,6 +17,18 @@ type derived struct {
 	evmFunding func() Funding
 	// allocated and evmAllocated sum the Alloc of a simulated chain's Funding, and of an EVM chain's.
 	allocated, evmAllocated func() uint256.Int
+	// firstRoots has a func() common.Hash for each firstState.
+	firstRoots sync.Map
+}
+
+// A firstState is all, beside the founding genesis, that the state of an EVM chain's block 0 depends on.
+type firstState struct{ isUnfunded, guardsVault, hasUsualContracts bool }
+
+// FirstRoot returns the root of an EVM chain's first state, unless the chain has brought one. It calls compute if need be.
+func (g *Genesis) FirstRoot(chain int, compute func() common.Hash) common.Hash {
+	c := &g.Chains[chain]
+	root, _ := g.derived().firstRoots.LoadOrStore(firstState{c.Unfunded, c.GuardsVault, c.HasUsualContracts()}, sync.OnceValue(compute))
+	return root.(func() common.Hash)()
 }
 
 // Freeze says that g will not change any more, so that what follows from its Alloc is worked out only once.

@@ -1,6 +1,6 @@
 // Package payments defines what a chain's block pays at its seal, after its transactions: the payouts from the ledger,
 // and the shares of the fees. The block's header holds them, so the chain, the record and the book derive the same
-// credits from the header alone. docs/money.md is the specification.
+// credits from the header alone. internal/record/transit/README.md is the specification.
 package payments
 
 import (

@@ -3,6 +3,8 @@ package protocol
 import (
 	"cmp"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -51,6 +53,8 @@ type Ping struct {
 	Closed promise.BlockNumber `pb:"40"`
 	// SettlementHeight is the highest that the sender knows, or 0.
 	SettlementHeight uint64 `pb:"70"`
+	// Unfunded has the senders for which the leader wants Pong.Credited, at most MaxCreditedSenders.
+	Unfunded []common.Address `pb:"652"`
 }
 
 // Pong answers a Ping, and all earlier Pings of the same sequencer.
@@ -73,6 +77,19 @@ type Pong struct {
 	Saved *Saved `pb:"400"`
 	// Executed is nil unless the node has an EVM, and an engine that works.
 	Executed *Executed `pb:"651"`
+	// Credited is nil unless the node has an EVM, and the Ping names senders.
+	Credited *Credited `pb:"652"`
+}
+
+// MaxCreditedSenders bounds a Credited, which goes into the log.
+const MaxCreditedSenders = 64
+
+// Credited says what the sealed blocks of an EVM chain that follow After, up to Through, have credited to some senders.
+type Credited struct {
+	After   promise.BlockNumber `pb:"1"`
+	Through promise.BlockNumber `pb:"2"`
+	// Sums is an evm.Credits with each of the senders, also if it has got nothing.
+	Sums string `pb:"3"`
 }
 
 // Executed says how far an EVM chain has got through its legs.

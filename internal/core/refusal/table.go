@@ -161,19 +161,19 @@ var reasons = [Count]struct {
 	Unsupported: {
 		"unsupported", WrongRequest,
 		"this chain runs no contracts; send a transaction that has a recipient",
-		"The call needs an [EVM](evm.md), such as to create a contract, has a sender with code, pays the [deposit vault](money.md#collateral) " +
+		"The call needs an [EVM](evm.md), such as to create a contract, has a sender with code, pays the [deposit vault](operating.md#collateral) " +
 			"unannounced, or pays [an address that nobody has](money.md#the-sum-of-all-ether).",
 	},
 	AlreadyKnown: {
 		"already_known", WrongState,
 		"an earlier call sent this transaction, and it counts once; wait for its receipt, and give a further payment the next nonce",
 		"At `/chain/NAME`: an earlier call sent this transaction, and it is promised or in a block. It is executed once. " +
-			"A repeated [payout](money.md#spend-a-penalty) gets this too.",
+			"A repeated [payout](money.md#payouts) gets this too.",
 	},
 	AccountLimit: {
 		"account_limit", WrongState,
 		"the network has no room for new addresses; use ones that have sent or received on this chain, or ask the operator",
-		"The sender, or a recipient of value, is new to the chain, and the network has [as many accounts as it can hold](operating.md#manyaccounts). " +
+		"The sender, or a recipient of value, is new to the chain, and the network has [as many accounts as it can hold](alerts.md#manyaccounts). " +
 			"If a higher price would be admitted, the error has `data.chainId` and `data.minGasPrice`.",
 	},
 	PromiseBroken: {
@@ -204,13 +204,13 @@ var reasons = [Count]struct {
 	WouldRevert: {
 		"would_revert", WrongState,
 		"nothing was promised or paid; change the transactions, or send them again once the state has changed",
-		"With [`mustSucceed`](evm.md#must-succeed): a leg fails on the promised state. The error has its index as `data.leg`, and " +
+		"With [`mustSucceed`](integrating.md#must-succeed): a leg fails on the promised state. The error has its index as `data.leg`, and " +
 			"what its contract returns as `data.revertData`.",
 	},
 	Contended: {
 		"contended", WrongState,
 		"other legs kept coming between the trial and the promise; nothing was promised or paid, so send the request again",
-		"With [`mustSucceed`](evm.md#must-succeed): the legs succeeded in each trial, but each was outdated before the promise.",
+		"With [`mustSucceed`](integrating.md#must-succeed): the legs succeeded in each trial, but each was outdated before the promise.",
 	},
 	UnauthorizedBeneficiary: {
 		"unauthorized_beneficiary", WrongState,

@@ -24,6 +24,8 @@ import (
 const (
 	// codeTimeout is the error code that EIP-7966 gives to a timeout.
 	codeTimeout = 4
+	// unlimited stands for no timeout. It is longer than any call takes.
+	unlimited = time.Hour
 	// awaitingBytes is the memory that is charged for a call while it waits for its block: a goroutine and a receipt.
 	awaitingBytes = 32 << 10
 	// minPollInterval and maxPollInterval bound the backoff between requests for the chain's receipt.
@@ -38,11 +40,14 @@ func (e *endpoint) sendRawTransactionSync(isEarly bool) jsonrpc.Ordered {
 	}
 }
 
-// sendSync waits for the promise regardless of the timeout, so a timeout error means that the transaction has a promise.
+// errEarlyTimeout ends a call whose timeout passes before the leader's answer. EIP-7966's own error would say that the transaction is accepted.
+var errEarlyTimeout = refusal.OutcomeUnknown.Because("the call's timeout has passed before the sequencers' answer")
+
+// sendSync answers within the caller's timeout. Without one, it waits for the leader's answer for as long as any send does.
 func (e *endpoint) sendSync(ctx context.Context, params []*fastjson.Value, isEarly bool) (jsonrpc.Start, error) {
-	timeout := InclusionTimeout(e.genesis, e.chain)
+	timeout := unlimited
 	if len(params) == 2 {
-		timeout = readTimeout(params[1], timeout)
+		timeout = readTimeout(params[1])
 		params = params[:1]
 	}
 	tx, err := e.decode(params)
@@ -56,21 +61,27 @@ func (e *endpoint) sendSync(ctx context.Context, params []*fastjson.Value, isEar
 			reply(nil, refusal.Overloaded)
 			return
 		}
-		deadline := time.Now().Add(timeout)
+		started := time.Now()
+		timer := time.AfterFunc(timeout, func() { reply(nil, errEarlyTimeout) })
 		e.send(ctx, &tx, func(receipt *promise.Receipt, err error) {
 			defer client.Release(awaitingBytes)
+			if !timer.Stop() {
+				return
+			}
 			if err != nil {
 				reply(nil, withNonceGapCode(err))
 				return
 			}
 			if isEarly {
-				if early := e.earlyReceipt(context.WithoutCancel(ctx), receipt, tx.Hash); early != nil {
+				waiting, cancel := context.WithDeadline(context.WithoutCancel(ctx), started.Add(timeout))
+				defer cancel()
+				if early := e.earlyReceipt(waiting, receipt, tx.Hash); early != nil {
 					early.KeelhaulReceipt = receipt
 					reply(early, nil)
 					return
 				}
 			}
-			reply(e.awaitInclusion(ctx, tx, receipt, deadline))
+			reply(e.awaitInclusion(ctx, tx, receipt, started.Add(min(timeout, InclusionTimeout(e.genesis, e.chain)))))
 		})
 	}, nil
 }
@@ -82,15 +93,14 @@ func InclusionTimeout(rules *genesis.Genesis, chain int) time.Duration {
 	return time.Duration((genesis.DefaultBlocksAhead+1)*slotMs) * time.Millisecond
 }
 
-// readTimeout reads milliseconds, as a number or a hex quantity. As the EIP says, an invalid value means the longest
-// timeout.
-func readTimeout(v *fastjson.Value, longest time.Duration) time.Duration {
+// readTimeout reads milliseconds, as a number or a hex quantity. As the EIP says, an invalid value counts as none.
+func readTimeout(v *fastjson.Value) time.Duration {
 	ms, err := hexutil.DecodeUint64(string(v.GetStringBytes()))
 	if err != nil {
 		ms = v.GetUint64()
 	}
-	if ms == 0 || ms > uint64(longest.Milliseconds()) {
-		return longest
+	if ms == 0 || ms > uint64(unlimited.Milliseconds()) {
+		return unlimited
 	}
 	return time.Duration(ms) * time.Millisecond
 }

@@ -35,7 +35,8 @@ const (
 	// had, frames and entries would only ever split, and their fixed costs would take much of a busy leader's capacity.
 	lumpsPerBudget, maxLumpUnits = 3, 256
 	// A cut is eased too while its gateway gets less than leastShare of an equal share of the leader.
-	leastShare = 0.85
+	// Beside a gateway that is not cut, easing only makes the leader's queue longer. So once that is long, less must do.
+	leastShare, leastShareInAQueue = 0.85, 0.5
 	// At each multiple of widenInterval on the clock, all gateways widen their cuts a little, in case the leader can do more.
 	widenInterval = 4 * time.Second
 	// At each multiple of retryInterval they try much wider cuts, while the leader does less than it did before the cut.
@@ -75,6 +76,10 @@ type budget struct {
 	decidedBytes, gateways uint64
 	// usualRoundTrip is that of the load which was served before refusals began.
 	usualRoundTrip time.Duration
+	// unsettled has the answerRate with which the cut began, and the least round trip since. It is zero once the cut has settled.
+	unsettled reading
+	// distance is the least round trip since the start of the last cut that has settled. No budget could shorten it.
+	distance time.Duration
 
 	// The other fields count from reviewedAt on. waited sums the round trips of the units that were answered.
 	reviewedAt                 time.Time
@@ -83,7 +88,7 @@ type budget struct {
 	waited                     time.Duration
 }
 
-// A reading is a budget's totalRate and round trip at one moment.
+// A reading is one of a budget's rates, and a round trip.
 type reading struct {
 	rate      float64
 	roundTrip time.Duration
@@ -95,7 +100,8 @@ func (b *budget) observe(sent, now time.Time, unitsAhead, units, bytes int64) {
 	if b.answered == 0 && sent.After(b.reviewedAt) { // An idle time says nothing about the leader.
 		b.reviewedAt, b.decided = sent, 0
 	}
-	b.usualRoundTrip = cmp.Or(b.usualRoundTrip, roundTrip)
+	b.usualRoundTrip = cmp.Or(b.usualRoundTrip, min(roundTrip, quickRoundTrip)) // The first frame may have met a flood.
+	b.distance, b.unsettled.roundTrip = min(b.distance, roundTrip), min(b.unsettled.roundTrip, roundTrip)
 	b.answered += units
 	b.answeredBytes += bytes
 	b.waited += time.Duration(units) * roundTrip
@@ -135,7 +141,7 @@ func (b *budget) measure(now time.Time, inFlight int64) {
 func (b *budget) review(now time.Time, inFlight int64, roundTrip time.Duration) {
 	isOverload := answeredPerRefused*b.refusalRate > b.answerRate
 	if !isOverload {
-		b.isCut, b.units = false, wholeBudget(b.answerRate)
+		b.isCut, b.units = false, wholeBudget(b.answerRate, b.distance)
 		return
 	}
 	if !b.isCut {
@@ -143,6 +149,7 @@ func (b *budget) review(now time.Time, inFlight int64, roundTrip time.Duration) 
 			b.answerRate, b.ownRate, b.totalRate = slowdown*b.answerRate, slowdown*b.ownRate, slowdown*b.totalRate
 		}
 		b.isCut, b.cutAt, b.widenedAt, b.units, b.capacity, b.rateToBeat = true, now, now, 0, b.totalRate, 0
+		b.unsettled = reading{b.answerRate, roundTrip}
 	}
 	b.adjustCut(now, roundTrip)
 }
@@ -151,6 +158,8 @@ func (b *budget) adjustCut(now time.Time, roundTrip time.Duration) {
 	b.capacity += max(b.totalRate-b.capacity, 0) / 8
 	isSettled := now.Sub(b.cutAt) >= settlingTime // Until then, the leader still has the work of the whole budgets.
 	switch {
+	case isSettled && b.unsettled.rate > 0:
+		b.settle(roundTrip)
 	case isSettled && b.isTooDeep(roundTrip):
 		b.ease(now, roundTrip)
 	case isSettled && (b.rateToBeat > 0 || b.isRetryDue(now)):
@@ -163,6 +172,15 @@ func (b *budget) adjustCut(now time.Time, roundTrip time.Duration) {
 	least := unitsIn(min(max(cutSpan, 2*b.usualRoundTrip), wholeSpan), b.answerRate)
 	b.hasBeenTight = b.rateToBeat == 0 && (b.hasBeenTight || b.units <= least || b.totalRate < (1-quickLoss)*b.capacity)
 	b.units = min(max(b.units, least), maxWholeBudget)
+}
+
+// settle takes the round trip that is left under a new cut for distance. If that has just grown, the cut is far too deep, and
+// easing would take many round trips. So it gets at once what its earlier rate needs (bug 3182).
+func (b *budget) settle(roundTrip time.Duration) {
+	if b.isTooDeep(roundTrip) {
+		b.units = max(b.units, int64(b.unsettled.rate*b.unsettled.roundTrip.Seconds()))
+	}
+	b.distance, b.unsettled = b.unsettled.roundTrip, reading{}
 }
 
 // isRetryDue reports whether the leader does less than it did before the cut. A cut that has not been tight is not the cause.
@@ -218,8 +236,11 @@ func (b *budget) isStarved(roundTrip time.Duration) bool {
 	if b.gateways == 0 {
 		return false
 	}
-	share := b.totalRate / float64(b.gateways)
-	return max(b.answerRate, b.ownRate) < leastShare*share && b.units < unitsIn(roundTrip, share)
+	share, least := b.totalRate/float64(b.gateways), leastShare
+	if roundTrip > 2*b.usualRoundTrip+quickRoundTrip {
+		least = leastShareInAQueue
+	}
+	return max(b.answerRate, b.ownRate) < least*share && b.units < unitsIn(roundTrip, share)
 }
 
 // release returns how much of the room in the budget is to be used now.
@@ -231,8 +252,9 @@ func (b *budget) release(room int64) int64 {
 	return room
 }
 
-func wholeBudget(rate float64) int64 {
-	return min(max(unitsIn(wholeSpan, rate), minWholeBudget), maxWholeBudget)
+// wholeBudget lasts for longer than the distance. Otherwise it would hold the rate down, and then follow it down.
+func wholeBudget(rate float64, distance time.Duration) int64 {
+	return min(max(unitsIn(max(wholeSpan, distance*3/2), rate), minWholeBudget), maxWholeBudget)
 }
 
 func unitsIn(span time.Duration, rate float64) int64 { return int64(rate*span.Seconds()) + extraUnits }

@@ -156,8 +156,9 @@ func (r *Resolver) newestPromise(ctx context.Context, hash common.Hash, options 
 	c := r.chain(leg.ChainID)
 	briefly, cancel := context.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
-	fate, _, _ := c.fateOfLeg(briefly, hash, leg.BlockNumber)
+	fate, landedIn, _ := c.fateOfLeg(briefly, hash, leg.BlockNumber)
 	switch {
+	case fate == Landed && landedIn != leg.BlockNumber: // It has a newer promise, which the oracle may lack.
 	case fate == Landed, fate != Absent && !c.isDue(leg.BlockNumber):
 		return s, nil
 	case fate == Open: // Only a chain that is cut off from settlement can be wrong in that.

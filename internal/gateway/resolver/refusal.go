@@ -133,13 +133,28 @@ func (r *Resolver) checkLegs(ctx context.Context, f *Refusal) (leg int, answer e
 }
 
 // withSettledNonce refuses a transaction whose nonce is taken, once it is known which nonce the sender must use instead.
+// If that stays in doubt, it is enough that the transaction is in a block.
 func (r *Resolver) withSettledNonce(ctx context.Context, tx *ethtx.Tx, leg int) error {
 	var next uint64
 	var err error
-	poll(ctx, func() bool {
-		next, err = r.sequencers.Nonce(ctx, r.chain(tx.ChainID).index, tx.From)
-		return !errors.Is(err, refusal.SenderRecovering)
+	var fate Fate
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	InParallel(ctx, 2, func(ctx context.Context, source int) {
+		if source == 1 {
+			fate, _ = r.fateOf(ctx, tx, false) // An error leaves it unknown.
+			return
+		}
+		poll(ctx, func() bool {
+			next, err = r.sequencers.Nonce(ctx, r.chain(tx.ChainID).index, tx.From)
+			return !errors.Is(err, refusal.SenderRecovering)
+		})
+		stop()
 	})
+	if err != nil && fate == Landed {
+		detail := fmt.Sprintf("txs[%d] itself is in a block", leg)
+		return &refusal.Error{Reason: refusal.NonceTooLow, Detail: detail, ChainID: tx.ChainID, NonceUnknown: true}
+	}
 	if err != nil || tx.Nonce >= next {
 		return refusal.SenderRecovering.Because("the nonce of txs[%d] may be spent, even by that very transaction", leg)
 	}

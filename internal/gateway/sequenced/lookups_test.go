@@ -19,7 +19,9 @@ func (s *sequencers) serveSearches(name string, argument []byte, read func(*bufi
 		return err
 	}
 	s.with(func() { s.asked = append(s.asked, name) })
-	time.Sleep(50 * time.Millisecond)
+	if !s.searchesAtOnce {
+		time.Sleep(50 * time.Millisecond)
+	}
 	var out bytes.Buffer
 	for _, search := range want.Searches {
 		var found protocol.FoundReceipt
@@ -61,6 +63,32 @@ func TestManyLookUpsShareFewTransfersAndAvoidAFollowerThatIsCutOff(t *testing.T)
 				t.Errorf("the transfers went to %v", s.asked)
 			}
 			s.asked = nil
+		}
+	})
+}
+
+func TestAFewLookUpsWaitForNothingAndAStreamOfThemMakesFewTransfers(t *testing.T) {
+	play(t, func(t *testing.T, s *sequencers) {
+		s.with(func() { s.next, s.searchesAtOnce = 251, true })
+		receipts, _ := receiptsOf(new(batchAt(1)))
+		lookUp := func() {
+			if s.Receipt(t.Context(), &receipts[0].Promise, false, nil) == nil {
+				t.Fatal("the promise has no receipt")
+			}
+		}
+		began := time.Now()
+		for range 3 {
+			lookUp()
+		}
+		if took := time.Since(began); took > 10*time.Millisecond {
+			t.Errorf("three look-ups took %v", took)
+		}
+		for time.Since(began) < 4*time.Second {
+			lookUp()
+			time.Sleep(time.Millisecond)
+		}
+		if len(s.asked) > 110 {
+			t.Errorf("4 s of look-ups made %d transfers", len(s.asked))
 		}
 	})
 }

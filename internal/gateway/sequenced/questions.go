@@ -18,6 +18,8 @@ import (
 const (
 	// A round begins once the one before has ended, but from minRoundInterval to maxRoundInterval after that one began.
 	minRoundInterval, maxRoundInterval = 5 * time.Millisecond, 40 * time.Millisecond
+	// quickRounds is by how many the rounds may get ahead of one in each maxRoundInterval.
+	quickRounds = 5
 	// maxQuestions bounds the questions whose callers wait.
 	maxQuestions = 2 * protocol.MaxSearches
 )
@@ -30,6 +32,8 @@ type questions struct {
 	waiting []*question
 	// isRunning is set while a goroutine starts rounds.
 	isRunning bool
+	// paidUntil belongs to that goroutine. Each round adds maxRoundInterval to it, and none begins before it.
+	paidUntil time.Time
 }
 
 // A question is one search. Its round owns found until done is closed.
@@ -80,7 +84,11 @@ func (f *Feed) enqueue(q *question) {
 				defer end()
 				f.runRound(round)
 			}()
-			time.Sleep(minRoundInterval)
+			if earliest := time.Now().Add(-quickRounds * maxRoundInterval); all.paidUntil.Before(earliest) {
+				all.paidUntil = earliest
+			}
+			all.paidUntil = all.paidUntil.Add(maxRoundInterval)
+			time.Sleep(max(minRoundInterval, time.Until(all.paidUntil)))
 			<-running.Done()
 		}
 	}()

@@ -69,7 +69,7 @@ func TestProblems(t *testing.T) {
 		"quay lags, and gets no promises": func(s []*nodeStatus) {
 			s[first].Chains[0] = api.ChainHealth{Name: "quay", DelayMs: new(lagLimitMs + 1)}
 		},
-		"quay gets no promises, for lack of collateral": func(s []*nodeStatus) {
+		"quay gets no promises, for lack of collateral or of a surety": func(s []*nodeStatus) {
 			s[first].Chains[0] = api.ChainHealth{Name: "quay", Exhausted: true}
 		},
 		"the bond has lost 1 ether": func(s []*nodeStatus) {

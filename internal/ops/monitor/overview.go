@@ -312,7 +312,7 @@ func (o *Overview) checkChains(lagLimit time.Duration) {
 		case c.Accepting || o.Leader == "" || c.NeedsUpgrade:
 			// A missing leader or upgrade has been reported once, and is not repeated for each chain.
 		case c.Exhausted:
-			o.reportCollateral("%s gets no promises, for lack of collateral", c.Name)
+			o.reportCollateral("%s gets no promises, for lack of collateral or of a surety", c.Name)
 		case c.DelayMs != nil && int64(*c.DelayMs) > lagLimit.Milliseconds():
 			o.report("%s lags, and gets no promises", c.Name)
 		default:

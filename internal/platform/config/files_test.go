@@ -124,6 +124,15 @@ func TestAnEditAddsNoSettingThatTheFileLacked(t *testing.T) {
 	}
 }
 
+// A chain that was added later needs it to leave from a copy.
+func TestAHostIsShippedTheListOfChains(t *testing.T) {
+	n := smallNetwork(t)
+	must(0, os.WriteFile(filepath.Join(n.Dir, ChainsFile), []byte("{}"), 0o600))
+	if _, isShipped := must(n.ShipmentFor("host")).Files[ChainsFile]; !isShipped {
+		t.Error("the host does not get", ChainsFile)
+	}
+}
+
 func TestAHostIsShippedNoKeyOfAnotherHost(t *testing.T) {
 	small := smallNetwork(t)
 	small.Nodes = append(small.Nodes, Node{Name: "gateway.eu", Role: Gateway, HTTP: "[::1]:1"})

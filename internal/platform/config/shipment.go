@@ -48,7 +48,7 @@ func (n *Network) ShipmentFor(host string) (*Shipment, error) {
 		return nil, fmt.Errorf("no node of %s is on %q; spell the host as it does", filepath.Join(n.Dir, TopologyFile), host)
 	}
 	isPublic := func(name string) bool {
-		return slices.Contains([]string{GenesisFile, TopologyFile, InheritanceFile}, name) || filepath.Ext(name) == ".crt"
+		return slices.Contains([]string{GenesisFile, TopologyFile, ChainsFile, InheritanceFile}, name) || filepath.Ext(name) == ".crt"
 	}
 	isOwnKey := func(name string) bool { return slices.Contains(s.Nodes, n.ownerOfKey(name)) }
 	if err := cmp.Or(s.add(n.Dir, "", isPublic, 0o644), s.add(n.Dir, keysDir, isOwnKey, 0o600)); err != nil {

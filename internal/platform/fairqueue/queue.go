@@ -73,14 +73,18 @@ func NewQueue(permits int) *Queue { return &Queue{free: permits} }
 // Do runs work with a permit, unless ctx ends first. If ctx carries a task, the permit is charged to the task's flow,
 // and the task gives up its turn while it waits.
 func (q *Queue) Do(ctx context.Context, work func() error) error {
-	var permit *Permit
-	var err error
-	Wait(ctx, func() { permit, err = q.join(flowOf(ctx)).await(ctx) })
+	permit, err := q.Take(ctx)
 	if err != nil {
 		return err
 	}
-	defer permit.release()
+	defer permit.Release()
 	return work()
+}
+
+// Take is Do for work that may outlast its caller, which must have the permit released.
+func (q *Queue) Take(ctx context.Context) (permit *Permit, err error) {
+	Wait(ctx, func() { permit, err = q.join(flowOf(ctx)).await(ctx) })
+	return permit, err
 }
 
 // DoInTime is Do for work that must end by the deadline of ctx, and is costly to abandon. It gives up waiting once only a
@@ -98,7 +102,7 @@ func (q *Queue) DoInTime(ctx context.Context, work func() error) error {
 func (q *Queue) DoFor(ctx context.Context, flow Flow, work func()) error {
 	permit, err := q.join(flow).await(ctx)
 	if err == nil {
-		defer permit.release()
+		defer permit.Release()
 		work()
 	}
 	return err
@@ -184,7 +188,8 @@ func (p *Permit) markSlow() {
 	})
 }
 
-func (p *Permit) release() { p.releaseAfter(time.Since(p.since)) }
+// Release gives the permit back.
+func (p *Permit) Release() { p.releaseAfter(time.Since(p.since)) }
 
 // releaseAfter gives the permit back, and charges its flow for that much time.
 func (p *Permit) releaseAfter(cost time.Duration) {

@@ -24,6 +24,7 @@ type checkpoints struct {
 	fetches    int                // fetches counts the fetches since this start.
 	source     string             // source is the replica that the last fetch went to.
 	sourceTerm uint64             // sourceTerm is the term of the MsgSnap that started the last fetch.
+	sourceRun  stateRun           // sourceRun is the source's when the last fetch began, or zero unless it hasOwnCheckpoint.
 	fetched    *fetchedCheckpoint // fetched is the checkpoint that waits for raft to accept it, or nil.
 	installed  uint64             // installed is the index of the last checkpoint installed since this start.
 }
@@ -39,6 +40,18 @@ type fetchedCheckpoint struct {
 	at      EntryID
 	install func()
 	since   time.Time
+}
+
+// A stateRun names a time in which a replica's state changes only by the entries of its own log. A restart ends it, and so
+// does the installation of a peer's checkpoint.
+type stateRun struct{ incarnation, installed uint64 }
+
+func (p *peer) stateRun() stateRun { return stateRun{p.incarnation, p.installed} }
+
+// hasOwnCheckpoint reports whether the checkpoint on a peer's disk is a part of the peer's present state. That is not so
+// between the installation of another one and the write that adopts it.
+func (p *peer) hasOwnCheckpoint() bool {
+	return p.canLead && !p.suspect && (p.installed == 0 || p.durable.Index > p.installed)
 }
 
 // checkpointsBusy reports whether the checkpoints on the disk are in use. They are also in use while a write that
@@ -112,7 +125,10 @@ func (r *Replica) handleMsgSnap(m *pb.Message) {
 		r.fetching = true
 		r.fetches++
 		r.source = r.chooseSource(m)
-		r.sourceTerm = m.GetTerm()
+		r.sourceTerm, r.sourceRun = m.GetTerm(), stateRun{}
+		if p := r.peer(r.idOf(r.source)); p.hasOwnCheckpoint() {
+			r.sourceRun = p.stateRun()
+		}
 		r.host.FetchCheckpoint(Fetch{From: r.source, Restore: r.restoreFetched, Done: r.checkpointFetched})
 		return
 	}
@@ -120,11 +136,7 @@ func (r *Replica) handleMsgSnap(m *pb.Message) {
 	if f == nil || f.at.Term > m.GetTerm() {
 		return
 	}
-	// Another follower's disk may still hold a history that the others gave up. A checkpoint is known to be in the
-	// leader's history only if it ends in the leader's term, or if it came from the leader in that term.
-	fromThisLeader := r.source == r.Members[m.GetFrom()-1] && r.sourceTerm == m.GetTerm()
-	inLeadersHistory := f.at.Term == m.GetTerm() || fromThisLeader
-	if !inLeadersHistory {
+	if !r.isInLeadersHistory(f.at, m) {
 		r.discardFetched()
 		return
 	}
@@ -144,6 +156,15 @@ func (r *Replica) handleMsgSnap(m *pb.Message) {
 	r.fetched = nil
 	r.installed = f.at.Index
 	r.bytesSinceCapture = 0
+}
+
+// isInLeadersHistory reports whether the fetched checkpoint is known to be in the history of the sender of a MsgSnap. Another
+// follower's disk may still hold a history that the others gave up. So the checkpoint must end in the leader's term, or come
+// from the leader itself. If that was elected only during the fetch, it must still be in the same stateRun.
+func (r *Replica) isInLeadersHistory(at EntryID, msgSnap *pb.Message) bool {
+	isFromLeader := r.source == r.Members[msgSnap.GetFrom()-1]
+	hasKeptState := r.sourceTerm == msgSnap.GetTerm() || r.sourceRun == r.peer(msgSnap.GetFrom()).stateRun()
+	return at.Term == msgSnap.GetTerm() || (isFromLeader && hasKeptState)
 }
 
 // chooseSource returns the replica to fetch a checkpoint from. It prefers a follower that is up to date, to keep the

@@ -1,7 +1,7 @@
 package raftlog
 
 import (
-	"errors"
+	"cmp"
 	"testing"
 	"time"
 
@@ -12,7 +12,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/leadership"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // A follower is replica 2 of three. It is also its own host and state machine, and counts the calls that they receive.
@@ -161,21 +160,38 @@ func TestAFetchIsCancelledOnlyOnceItsSourceFallsSilent(t *testing.T) {
 	}
 }
 
-// In a failover that needs this follower, nobody is served until it has installed a checkpoint.
-func TestACheckpointIsKeptIfItsSourceIsElectedDuringTheFetch(t *testing.T) {
-	f, at := newFollower(t), EntryID{Index: 100, Term: 1}
-	f.Receive(f.now, "third", &protocol.Raft{Incarnation: 3, ToIncarnation: f.incarnation, CanLead: true, Term: 1})
-	f.deliverMsgSnap(1, 1, at)
-	if f.source != "third" {
-		t.Fatalf("the fetch goes to %q", f.source)
-	}
-	f.checkpointFetched(f.now, at, func() { f.state = at })
-	f.deliverMsgSnap(3, 2, at)
-	f.Flush(f.now)
-	knownbug.Expect(t, 3161, func() error {
-		if f.state != at {
-			return errors.New("the follower discards the checkpoint of its new leader")
+// In a failover that needs this follower, nobody is served until it has installed a checkpoint (bug 3161).
+func TestACheckpointIsKeptOnlyIfItsSourceIsElectedWithTheSameState(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, during protocol.Raft // These are what the source says before the fetch, and during it.
+		leader         uint64
+		isKept         bool
+	}{
+		"the source is elected":    {leader: 3, isKept: true},
+		"another is elected":       {leader: 1},
+		"the source was suspect":   {leader: 3, before: protocol.Raft{Suspect: true}},
+		"it has restarted":         {leader: 3, before: protocol.Raft{Incarnation: 7}},
+		"it has taken a new state": {leader: 3, during: protocol.Raft{Installed: 200}},
+		"it was adopting a state":  {leader: 3, before: protocol.Raft{Installed: 50, DurableIndex: 50}},
+		"it had adopted a state":   {leader: 3, before: protocol.Raft{Installed: 50, DurableIndex: 100}, isKept: true},
+	} {
+		f, at := newFollower(t), EntryID{Index: 100, Term: 1}
+		hearSource := func(envelope protocol.Raft) {
+			envelope.Incarnation, envelope.ToIncarnation = cmp.Or(envelope.Incarnation, 3), f.incarnation
+			envelope.CanLead, envelope.Term = true, 1
+			f.Receive(f.now, "third", &envelope)
 		}
-		return nil
-	})
+		hearSource(c.before)
+		f.deliverMsgSnap(1, 1, at)
+		if f.source != "third" {
+			t.Fatalf("%s: the fetch goes to %q", name, f.source)
+		}
+		hearSource(c.during)
+		f.checkpointFetched(f.now, at, func() { f.state = at })
+		f.deliverMsgSnap(c.leader, 2, at)
+		f.Flush(f.now)
+		if isKept := f.state == at; isKept != c.isKept {
+			t.Errorf("%s: the follower keeps the checkpoint: %t", name, isKept)
+		}
+	}
 }

@@ -1,6 +1,6 @@
 // Package ledger keeps the operator's collateral and what has been paid out of it. It is pure arithmetic: the package
 // rules decides who is owed a penalty, and the ledger decides where the money comes from. "Step N" means that step of
-// "The rules" in docs/record.md. All amounts are in wei.
+// "The rules" in internal/record/README.md. All amounts are in wei.
 //
 // Invariants:
 //   - Escrow + Bond + Burned + all balances changes only by what comes from a chain or goes to one.

@@ -28,7 +28,7 @@ func (q *Service) Status() map[string]any {
 	}
 	if head.UnaccountedWei.Sign() != 0 {
 		status["problem"] = "the sum of all ether has changed by " + head.UnaccountedWei.String() +
-			" wei, which no rule explains; see EtherUnaccounted in docs/operating.md"
+			" wei, which no rule explains; see EtherUnaccounted in docs/alerts.md"
 	}
 	if problem := q.store.Problem(); problem != "" {
 		status["problem"] = problem

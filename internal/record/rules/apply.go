@@ -17,9 +17,9 @@ import (
 // slashDivisor sets the size of a slash: one conflict costs a hundredth of the bond in the genesis (step 5).
 const slashDivisor = 100
 
-// CheckNextBlock returns an error unless b can be the next block. As the section "Blocks" of docs/record.md requires, b
-// must extend the hash chain, repeat no sequence number, and hold each chain's blocks in order. Those of an EVM chain
-// must be real Ethereum blocks.
+// CheckNextBlock returns an error unless b can be the next block. As the section "Blocks" of internal/record/README.md
+// requires, b must extend the hash chain, repeat no sequence number, and hold each chain's blocks in order. Those of an
+// EVM chain must be real Ethereum blocks.
 func (s *State) CheckNextBlock(b *record.Block) error {
 	if b.Number != s.Height+1 || b.ParentHash != s.Hash {
 		return fmt.Errorf("block %d with parent %s does not follow block %d, %s",
@@ -51,9 +51,9 @@ func (s *State) CheckNextBlock(b *record.Block) error {
 	return nil
 }
 
-// ApplyBlock advances the state by block b, in the seven steps of the section "The rules" of docs/record.md. The
-// history must hold the blocks before b, at least as far as the look-back, and is not asked about later ones. If the
-// history fails, the state is left half changed, and must be restored from a checkpoint.
+// ApplyBlock advances the state by block b, in the seven steps of the section "The rules" of internal/record/README.md.
+// The history must hold the blocks before b, at least as far as the look-back, and is not asked about later ones. If
+// the history fails, the state is left half changed, and must be restored from a checkpoint.
 func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdicts, error) {
 	if err := s.CheckNextBlock(b); err != nil {
 		return nil, err

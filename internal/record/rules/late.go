@@ -7,8 +7,9 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// This file judges claims whose windows have closed: see "Late claims" in docs/record.md. The State no longer has their
-// blocks, so they bring excerpts. Only a broken promise is opened, and the paid list keeps it from being opened again.
+// This file judges claims whose windows have closed: see "Late claims" in internal/record/README.md. The State no
+// longer has their blocks, so they bring excerpts. Only a broken promise is opened, and the paid list keeps it from
+// being opened again.
 
 // A LackOfExcerpts is the refusal of a claim or a split that would be judged if it had more excerpts.
 type LackOfExcerpts struct {

@@ -13,7 +13,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// This file judges the split of a leg whose statement an override may have lost: see "Splits" in docs/record.md.
+// This file judges the split of a leg whose statement an override may have lost: see "Splits" in
+// internal/record/README.md.
 //
 // The record has only hashes, so it cannot show that the bundle's other leg is absent. It can show that another transaction
 // has taken that leg's nonce. The lost promise is then broken too, and its receipt may be claimed before or afterwards.

@@ -14,7 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// This file joins the package transit to the steps of the rules. docs/money.md specifies both.
+// This file joins the package transit to the steps of the rules. Its README.md specifies both.
 
 // ErrNoTransit refuses what needs release 3.
 var ErrNoTransit = refusal.Unsupported.Saying(

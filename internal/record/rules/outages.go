@@ -8,8 +8,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// This file keeps a surety from repaying the legs that the sequencers were not there to deliver: see "Sureties" in
-// docs/money.md. A chain's own word would not do, since its team could deny any leg. But no team can keep the sequencers from
+// This file keeps a surety from repaying the legs that the sequencers were not there to deliver: see "What a surety repays" in
+// ../transit/README.md. A chain's own word would not do, since its team could deny any leg. But no team can keep the sequencers from
 // settlement, which writes in each block how recently their log has moved (record.Complete).
 
 // These times are part of the rules.

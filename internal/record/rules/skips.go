@@ -7,7 +7,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// This file keeps the receipts claimable whose statements an override has lost: see "Skipped numbers" in docs/record.md.
+// This file keeps the receipts claimable whose statements an override has lost: see "Skipped numbers" in
+// internal/record/README.md.
 
 // skipWindowMs is for how long they can be claimed. It is part of the rules.
 const skipWindowMs = 7 * 24 * 60 * 60 * 1000

@@ -17,7 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// This file judges reports that a bound leg was included without its bundle: see "Splits" in docs/record.md.
+// This file judges reports that a bound leg was included without its bundle: see "Splits" in internal/record/README.md.
 
 // maxUnstatedPenalties is how many of the largest penalties the splits at one chain's unstated positions may cost within
 // the look-back. The chain itself can fill such a position, and must not be able to drain the collateral.

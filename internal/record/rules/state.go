@@ -1,7 +1,8 @@
 // Package rules judges promises. A State is a pure function of the genesis and the settlement record. Together with the
 // packages ledger, transit and record, this package is all that a third party must audit.
 //
-// Read it together with docs/record.md. A comment that says "step N" means that step of the page's section "The rules".
+// Read it together with internal/record/README.md. A comment that says "step N" means that step of the page's section
+// "The rules".
 //   - state.go has the State, its checkpoint, and the two limits that the section defines first.
 //   - apply.go has ApplyBlock, which runs steps 1 to 7, and the code of all steps but step 3.
 //   - actions.go has step 3: claims, conflicts and operator transactions.
@@ -15,9 +16,9 @@
 //   - outages.go spares the sureties the penalties of the sequencers' outages.
 //   - oldreleases.go has the rules of releases 1 to 4 that differ, for replays.
 //   - evidence.go looks legs and statements up in the record, for steps 3 and 4 and for queries.
-//   - successor.go judges a predecessor's receipts, by the inheritance that bequeath.go makes; see docs/recovery.md.
+//   - successor.go judges a predecessor's receipts, by the inheritance that bequeath.go makes; see internal/recovery/README.md.
 //
-// The code has a few words that docs/record.md does not use:
+// The code has a few words that internal/record/README.md does not use:
 //   - A tracked promise (step 4) is one that the State remembers by its hash. It is forgotten
 //     once neither a claim nor its statement can bring it back.
 //   - The History is the earlier blocks of the record, as far as the node retains them.

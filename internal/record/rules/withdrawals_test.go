@@ -214,3 +214,39 @@ func TestTheOperatorCannotTakeAWithdrawalAsADeposit(t *testing.T) {
 		}
 	}
 }
+
+// A chain can invent a transfer, and say that the lost blocks had its announcement.
+// Guarantees: G51.
+func TestASuccessorTakesNoUnannouncedDepositFromAChainWithASurety(t *testing.T) {
+	for _, hasSurety := range []bool{false, true} {
+		old := publicGame(t)
+		credited, stray, awaited := uint64(300), uint64(0), 1
+		if hasSurety {
+			old.Transit.Chains[ferrow].Surety = &transit.Surety{Guarantor: rulestest.Alice, Amount: uint256.Int{100}}
+			credited, stray, awaited = 0, 300, 0
+		}
+		old.Seal(ferrow)
+		remains := survivorAt(300, old.Headers[ferrow])
+		forged := transit.Deposit{TxHash: common.Hash{1}, From: rulestest.Bob, Amount: uint256.Int{300}, Block: remains.Head}
+		open := transit.Deposit{TxHash: common.Hash{2}, From: rulestest.Bob, Nonce: 1, Amount: uint256.Int{200}}
+		remains.Survivor.Transfers, remains.Survivor.Carried = []transit.Transfer{{Deposit: forged}}, []transit.Transfer{{Deposit: open}}
+		c := succeed(t, old, 1000, remains).Transit.Chains[ferrow]
+		if c.Deposited.Uint64() != credited || c.Stray.Uint64() != stray || len(c.Awaited) != awaited {
+			t.Errorf("with a surety: %v; %v wei are credited, %v are stray, and %d deposits are awaited", hasSurety, &c.Deposited, &c.Stray, len(c.Awaited))
+		}
+	}
+}
+
+// The surviving blocks may have a withdrawal in the place of the stray payment that was refunded.
+// Guarantees: G51.
+func TestAWaitingWithdrawalDoesNotPayForAnUndoneRefund(t *testing.T) {
+	old := publicGame(t)
+	old.Transit.Chains[ferrow].Stray = uint256.Int{60}
+	old.Transit.Chains[ferrow].Refund(old.Ledger, rulestest.Alice, uint256.Int{60})
+	old.Seal(ferrow)
+	remains := survivorAt(500, old.Headers[ferrow])
+	remains.Survivor.Withdrawals = []transit.Deposit{{TxHash: common.Hash{1}, From: rulestest.Bob, Amount: uint256.Int{500}, Block: remains.Head}}
+	g := succeed(t, old, 1000, remains)
+	g.EndBlock()
+	wantWithdrawn(t, g, 500, 0, 0)
+}

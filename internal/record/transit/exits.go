@@ -46,8 +46,9 @@ func (t *Transit) Unreturned(g *genesis.Genesis, chain int) uint256.Int {
 
 // BeginExit notes that a closed chain has no promise left, and reports whether it may leave.
 func (t *Transit) BeginExit(g *genesis.Genesis, chain int) (mayLeave bool) {
-	exit := &t.Chains[chain].Exit
-	if exit.Stage == Trading && new(t.Supply(g, chain)).IsZero() {
+	c := t.Chains[chain]
+	exit, awaitsPayouts := &c.Exit, c.Book != nil && len(c.queue) > 0 // Before release 6, those went back to their payers.
+	if exit.Stage == Trading && new(t.Supply(g, chain)).IsZero() && !awaitsPayouts {
 		exit.Stage = Emptied
 	}
 	exit.Stage = max(exit.Stage, Returning)

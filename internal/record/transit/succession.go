@@ -223,11 +223,12 @@ func (c *Chain) undoDeposits(s *Survivor) (undone []Deposit) {
 }
 
 // landTransfers applies step 1 to the surviving transfers that have not landed yet. One whose announcement is lost goes by its data.
+// A chain with a surety could have invented that one, so there it is stray, and the operator says whose it is.
 func (s *Succession) landTransfers(chain int, survivor *Survivor) {
 	c := s.Transit.Chains[chain]
 	await := func(t *Transfer) {
 		isThisOne := func(d Deposit) bool { return d.TxHash == t.TxHash }
-		if !slices.ContainsFunc(c.Awaited, isThisOne) && !slices.ContainsFunc(c.Landed, isThisOne) {
+		if c.Surety == nil && !slices.ContainsFunc(c.Awaited, isThisOne) && !slices.ContainsFunc(c.Landed, isThisOne) {
 			c.Awaited = append(c.Awaited, t.unannounced())
 		}
 	}
@@ -252,7 +253,8 @@ func (s *Succession) countVault(chain int, survivor *Survivor, o *Outcome) {
 	c := s.Transit.Chains[chain]
 	_, balance := survivor.Account(payments.DepositVault)
 	held := excess(balance, *new(s.Rules.FundingOf(chain)).Of(&payments.DepositVault))
-	missing, stray := excess(c.Deposited, held), least(excess(excess(held, c.Deposited), c.Book.Withdrawals.WaitingSum()), ledger.MaxAmount)
+	held = excess(held, c.Book.Withdrawals.WaitingSum()) // That part has its owners.
+	missing, stray := excess(c.Deposited, held), least(excess(held, c.Deposited), ledger.MaxAmount)
 	o.Stray, c.Stray = excess(stray, c.Stray), stray
 	c.Deposited.Sub(&c.Deposited, &missing)
 	o.TakenBack.Add(&o.TakenBack, &missing)

@@ -1,5 +1,5 @@
 // Package transit follows the ether that moves between the ledger and the chains. It is a part of the rules, and as pure
-// as they are. docs/money.md is its specification.
+// as they are. README.md is its specification.
 //
 // payouts.go moves ether to the chains, and deposits.go and withdrawals.go from them.
 // sureties.go has a chain pay for its own misses.

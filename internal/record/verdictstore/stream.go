@@ -15,7 +15,7 @@ import (
 )
 
 // A StreamHeader starts a record stream, in which one Store passes the record to another. The blocks up to Height
-// follow it. "Reading the record" in docs/record.md specifies the stream.
+// follow it. "Following the record" in internal/record/README.md specifies the stream.
 type StreamHeader struct {
 	Height uint64
 	Ready  bool // the sender has caught up with settlement

@@ -18,6 +18,7 @@ func FuzzBlockWindowsDecodeAsByReflection(f *testing.F) {
 		nil,
 		{{}},
 		{{First: 1, SealHeight: 1 << 40, Healthy: true, HeldAfter: 3, Due: 200, Held: held}, {Due: 9}},
+		{{Executed: protocol.Executed{Sealed: 5}}, {Credited: protocol.Credited{After: 4, Through: 5, Sums: "sums"}}},
 	} {
 		encoded, _ := rlp.EncodeToBytes(windows)
 		f.Add(encoded)

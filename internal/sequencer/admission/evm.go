@@ -8,7 +8,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
-	"github.com/keelhaul/keelhaul/promise"
 )
 
 // The book executes no contract. On an EVM chain it charges each included leg the most that it can cost, and pays nobody
@@ -144,18 +143,4 @@ func (c *chain) suggestedOnEVM(g *genesis.Genesis, used usage, usual uint64) uin
 		return max(usual, c.reservePrice(reserveLoad(g, gas)+reserveHeadroom, maxTransferGas))
 	}
 	return usual
-}
-
-// blockWithUnknownCredits returns the first block that is sealed by a time and not final, in which a contract may have
-// paid anyone, or 0. The chain already shows such a payment.
-func (b *Book) blockWithUnknownCredits(c *chain, unixMs uint64) promise.BlockNumber {
-	const clockSkewMs = 250
-	sealed := b.genesis.BlockAt(b.indexOf(c.ChainID), int64(unixMs)+clockSkewMs)
-	for _, open := range c.blocks {
-		runsCode := c.IsEVM() && open.used.gas > open.used.positions*params.TxGas
-		if runsCode && open.Number > c.Final && open.Number <= sealed {
-			return open.Number
-		}
-	}
-	return 0
 }

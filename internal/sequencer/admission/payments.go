@@ -35,6 +35,12 @@ func (c *chain) applyEmptyBlock(inclusion *protocol.Inclusion) {
 // awaitsPayout reports whether payouts are on their way to an address, and bring it at least an amount. From Rules10 on, the
 // credits of open legs count too.
 func (b *Book) awaitsPayout(c *chain, address *common.Address, amount *uint256.Int) bool {
+	sum, isPaid := c.arrivingPayouts(address)
+	return !sum.Lt(amount) || isPaid && b.Rules >= Rules10 && c.awaitsCredits(address, sum.Sub(amount, &sum))
+}
+
+// arrivingPayouts returns the sum of the payouts that are on their way to an address, and whether there are any.
+func (c *chain) arrivingPayouts(address *common.Address) (_ uint256.Int, isPaid bool) {
 	if c.arrivingTo == nil {
 		c.arrivingTo = map[common.Address]uint256.Int{}
 		for to, arriving := range evm.Credits(c.Arriving).All {
@@ -43,7 +49,7 @@ func (b *Book) awaitsPayout(c *chain, address *common.Address, amount *uint256.I
 		}
 	}
 	sum, isPaid := c.arrivingTo[*address]
-	return !sum.Lt(amount) || isPaid && b.Rules >= Rules10 && c.awaitsCredits(address, sum.Sub(amount, &sum))
+	return sum, isPaid
 }
 
 // isDeposit reports whether a request only pays the deposit vault. Its penalty may be lowered to nothing, or else an escrow

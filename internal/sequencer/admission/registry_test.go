@@ -162,6 +162,10 @@ func TestTheBookForgetsTheAccountsOfAChainThatHasLeft(t *testing.T) {
 	r.refused(refusal.Pruned, &resent) // UnknownChain would deny the payment.
 	resent.Blocks = []protocol.BlockRange{{ChainID: paid.Txs[0].ChainID, Max: 1}}
 	r.refused(refusal.Pruned, &resent)
+	resent.Blocks, resent.ExpiresAtMs = nil, 1 // A forgotten chain has no closed block, so only a time can pass.
+	if d := r.ask(&resent); d.Refusal != refusal.Pruned || r.ExpiredMs != resent.ExpiresAtMs {
+		t.Errorf("an expired resend gets %s, and requests have expired up to %d", d.Refusal.String(), r.ExpiredMs)
+	}
 	if repeat := r.ask(paid); repeat.Batch == nil || repeat.Sequence() != first.Sequence {
 		t.Errorf("a repeat got %+v", repeat)
 	}

@@ -140,9 +140,7 @@ func (b *Book) causeToWaitOnEVM(r *protocol.Request, judged Decision, arrivalMs 
 	switch {
 	case b.Rules < Rules10:
 	case judged.Refusal == refusal.InsufficientFunds:
-		if block := b.blockWithUnknownCredits(b.chains[judged.Chain], arrivalMs); block > 0 {
-			return cause{forFinality, judged.Leg, block}
-		}
+		return b.causeToAwaitContracts(r, judged.Leg, arrivalMs)
 	case judged.Refusal == refusal.Underpriced && isFromWallet && b.chains[judged.Chain].hasShareInNextBlock(r.Txs):
 		leg := slices.IndexFunc(b.plan.legs[:], func(l plannedLeg) bool { return l.chain == int(judged.Chain) })
 		if next := b.plan.legs[leg].block + 1; !isAfterLastBlock(r, r.Txs[leg].ChainID, next) {
@@ -187,8 +185,9 @@ func (b *Book) causeHasPassed(e *Entry, w *waiter) bool {
 	case forGap:
 		// A request of the sender that waits for something else may yet fill the gap, whichever its connection is.
 		return b.ClockMs >= w.GapEndMs && !b.waiting.hasLine(accountOf(tx))
-	case forFinality:
-		return (w.Cause.Block <= c.Final && c.block(w.Cause.Block) == nil) || !c.accepts()
+	case forFinality, forCredits:
+		isFinal := w.Cause.Block <= c.Final && c.block(w.Cause.Block) == nil
+		return isFinal || !c.accepts() || w.Cause.State == forCredits && b.knowsCreditsOf(w)
 	case forBlock:
 		tail, _ := c.tail()
 		return tail >= w.Cause.Block

@@ -32,6 +32,7 @@ const (
 	forBlock                     // the opening of a block
 	forChain                     // the end of a restart of one of its chains
 	forRival                     // the outcome of a later request that outbids it for a nonce
+	forCredits                   // as forFinality, or an EVM chain's word on what its sealed blocks have credited to the sender
 )
 
 // A cause is a waitState, with the leg and the block that it concerns.

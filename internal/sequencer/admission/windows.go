@@ -30,6 +30,8 @@ type BlockWindow struct {
 	Skip uint8 `rlp:"optional"`
 	// Executed is zero unless the chain has an EVM, and Rules11 are in force.
 	Executed protocol.Executed `rlp:"optional"`
+	// Credited is zero unless, moreover, requests wait for it.
+	Credited protocol.Credited `rlp:"optional"`
 }
 
 // Equal reports whether two windows of one chain say the same.
@@ -46,10 +48,11 @@ type windowTerms struct {
 	SealHeight uint64
 	Healthy    bool
 	Executed   protocol.Executed `rlp:"optional"`
+	Credited   protocol.Credited `rlp:"optional"`
 }
 
 func (w *BlockWindow) terms() windowTerms {
-	return windowTerms{w.First, w.Due, w.SealHeight, w.Healthy, w.Executed}
+	return windowTerms{w.First, w.Due, w.SealHeight, w.Healthy, w.Executed, w.Credited}
 }
 
 // BlockWindows are in the order of their chains. They can make up most of an entry's header, so they are decoded without
@@ -128,7 +131,10 @@ func (w *BlockWindow) decode(fields []byte) (err error) {
 		skip, fields, err = rlp.SplitUint64(fields)
 	}
 	if err == nil && len(fields) > 0 {
-		err, fields = rlp.DecodeBytes(fields, &w.Executed), nil
+		fields, err = splitValue(fields, &w.Executed)
+	}
+	if err == nil && len(fields) > 0 {
+		fields, err = splitValue(fields, &w.Credited)
 	}
 	if err != nil || skip > math.MaxUint8 || len(fields) > 0 {
 		return wire.ErrMalformed
@@ -140,6 +146,14 @@ func (w *BlockWindow) decode(fields []byte) (err error) {
 		w.Held = append(w.Held, cursor)
 	}
 	return err
+}
+
+// splitValue decodes the first value of a list.
+func splitValue(list []byte, value any) (rest []byte, err error) {
+	if _, _, rest, err = rlp.Split(list); err != nil {
+		return nil, err
+	}
+	return rest, rlp.DecodeBytes(list[:len(list)-len(rest)], value)
 }
 
 // splitCursor reads the first cursor of a list.

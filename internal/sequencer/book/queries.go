@@ -1,6 +1,7 @@
 package book
 
 import (
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -52,6 +53,9 @@ func (v *View) Backlog(chain int, after protocol.Cursor) (legs, bytes uint64) {
 }
 func (v *View) Legs(chain int, after protocol.Cursor, maxBytes int) *protocol.Legs {
 	return v.state.Book.Legs(chain, after, maxBytes)
+}
+func (v *View) SendersAwaitingCredits(chain int) []common.Address {
+	return v.state.Book.SendersAwaitingCredits(chain)
 }
 func (v *View) AccountsWanted(chain int) (next protocol.WantAccounts, isWanted bool) {
 	return v.state.Book.AccountsWanted(chain)

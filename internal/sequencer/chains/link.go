@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 	"github.com/keelhaul/keelhaul/promise"
@@ -86,7 +87,19 @@ func (c *nodeLink) HandlePong(now time.Time, m *protocol.Pong) {
 // all chains share, so a faulty chain must not be able to make them large, or to overflow the arithmetic of times.
 func isPlausible(m *protocol.Pong) bool {
 	const maxMs, maxBlock = 1 << 43, 1 << 40 // The time is in the year 2248.
+	if m.Credited != nil && len(m.Credited.Sums) > protocol.MaxCreditedSenders*evm.MaxCreditBytes {
+		return false
+	}
 	return len(m.Held) <= 2*protocol.MaxInclusions && m.ChainMs < maxMs && max(m.Sealed, m.Forgotten) < maxBlock
+}
+
+// credited returns the Credited of the chain's newest Pong, or zero.
+func (c *chainLink) credited() protocol.Credited {
+	newest := slices.MaxFunc(c.nodes, func(a, b *nodeLink) int { return a.pongAt.Compare(b.pongAt) }).lastPong
+	if newest == nil || newest.Credited == nil {
+		return protocol.Credited{}
+	}
+	return *newest.Credited
 }
 
 // HandleAck notes that the node holds legs.

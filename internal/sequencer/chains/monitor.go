@@ -158,6 +158,9 @@ func (cm *Monitor) Ping(
 			Sequencers:        sequencers,
 			SettlementHeight:  settlementHeight,
 		}
+		if leading {
+			m.Unfunded = cm.book.SendersAwaitingCredits(i)
+		}
 		for _, n := range c.nodes {
 			m.ID = n.nextPing
 			n.nextPing++

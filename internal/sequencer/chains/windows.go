@@ -127,7 +127,7 @@ func (w *WindowChooser) chooseWindow(now time.Time, chain int, commitMargin time
 	}
 	window.First = lastClosed + 1
 	if status.Executed != nil && w.book.Rules() >= admission.Rules11 {
-		window.Executed = *status.Executed
+		window.Executed, window.Credited = *status.Executed, link.credited()
 	}
 
 	untilSealMs := g.SealMs(chain, window.First) - chainMs

@@ -56,6 +56,7 @@ type Proposer struct {
 	commitMargin time.Duration
 	// verySlowAt is when a very slow commit last ended.
 	verySlowAt time.Time
+	busy       busyMargin
 }
 
 // NewProposer returns the proposer of a term that begins now.
@@ -226,7 +227,7 @@ func (p *Proposer) disksAreVerySlow() bool { return p.commitMargin-p.marginForLi
 // adjustCommitMargin makes the commit margin follow the time that commits take. One stall says nothing about the next
 // commit, so one late entry never raises the margin. But if the entry that places others anew is late too, the disks
 // are slow, and without a margin no entry would ever be on time. The same holds if one very slow commit follows
-// another, even with quick ones between them.
+// another, even with quick ones between them. Late entries that recur keep the margin up too; see busyMargin.
 func (p *Proposer) adjustCommitMargin(now time.Time, source Proposal, late bool) {
 	took := timing.Elapsed(source.at, now)
 	pause := source.at.Sub(p.verySlowAt)
@@ -236,9 +237,8 @@ func (p *Proposer) adjustCommitMargin(now time.Time, source Proposal, late bool)
 		p.verySlowAt = now
 	}
 	staysSlow := source.placesAnew || (isVerySlow && followsVerySlow)
-	allowedCommit := took * 3 / 2 // The next commit may take 1.5 times as long as this one.
 	// This commit may have found the disks idle, and the next may wait for the write before it.
-	enough := max(allowedCommit-timing.CommitAllowance, min(p.marginForDisks(), maxCommitMargin))
+	enough := max(marginAfter(took), min(p.marginForDisks(), maxCommitMargin))
 	if took <= maxCommitMargin {
 		enough = min(enough, maxCommitMargin) // Block windows that were closed open again.
 	}
@@ -256,6 +256,7 @@ func (p *Proposer) adjustCommitMargin(now time.Time, source Proposal, late bool)
 		// late, so the held requests are refused instead of being placed anew for ever.
 		p.commitMargin = closingCommitMargin
 	}
+	p.commitMargin = max(p.commitMargin, p.busy.follow(now, source.at, late))
 }
 
 // AllowForLinks raises the commit margin at once to what slow links need, and slow disks for the write in progress and

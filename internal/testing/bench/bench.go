@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"runtime"
 	"slices"
@@ -135,7 +136,9 @@ func (o *Options) check() error {
 	}
 	shaped := *o.Config.Genesis
 	shaped.Chains = slices.Clone(shaped.Chains)
+	shaped.Alloc = maps.Clone(shaped.Alloc)
 	o.Workload.Shape(&shaped)
+	load.Fund(o.Workload, &shaped)
 	missing := false
 	for name := range o.Workload.Chains {
 		missing = missing || shaped.ChainByName(name) < 0
@@ -154,8 +157,12 @@ func (s *runner) prepare(ctx context.Context) (err error) {
 	if labelTime.IsZero() {
 		labelTime = time.Now()
 	}
+	label := fmt.Sprint(s.Workload.Seed, "@", labelTime.UnixNano())
+	if s.Workload.Network.Public {
+		label = load.PublicLabel(s.run.Genesis)
+	}
 	s.printf("Making %d accounts, and connecting to %d gateways.", s.Workload.Accounts, len(gateways))
-	s.generator = load.New(s.run, gateways, fmt.Sprint(s.Workload.Seed, "@", labelTime.UnixNano()))
+	s.generator = load.New(s.run, gateways, label)
 	s.generator.Enough, s.generator.Stay = s.Enough, s.Stay
 	for i, c := range s.run.Genesis.Chains {
 		if s.Workload.Chains[c.Name].Engine == genesis.EVM {

@@ -14,8 +14,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
 
-// A Fault is one of the faults that docs/workloads.md describes. Do names the action, such as "kill", and Target names
-// the nodes that it strikes. Ms and Percent say how bad some faults are.
+// A Fault is one of the faults that workloads/README.md describes. Do names the action, such as "kill", and Target
+// names the nodes that it strikes. Ms and Percent say how bad some faults are.
 type Fault struct {
 	Do      string  `json:"do"`
 	Target  string  `json:"target"`

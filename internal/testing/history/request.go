@@ -38,6 +38,8 @@ type Request struct {
 	IsBound bool `rlp:"optional"`
 	// AsksResults is set if the answer waits for the legs' results, and HasResults if it has a success for each leg on an EVM chain.
 	AsksResults, HasResults bool `rlp:"optional"`
+	// NextBlockOnly is set if the request accepts only the first open block of each chain.
+	NextBlockOnly bool `rlp:"optional"`
 }
 
 // Done returns when the request ended.

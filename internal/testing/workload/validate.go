@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	maxAccounts    = 1 << 28
-	maxSeconds     = 30 * 24 * 3600
-	maxEscrowEther = 1e12
+	maxAccounts       = 1 << 28
+	maxPublicAccounts = 100_000
+	maxSeconds        = 30 * 24 * 3600
+	maxEscrowEther    = 1e12
 	// maxDataBytes leaves room for a transaction's other fields.
 	maxDataBytes = ethtx.MaxBytes - 256
 )
@@ -39,6 +40,9 @@ func (w *Workload) validate() error {
 	p.require(w.Accounts >= 1 && w.Accounts <= maxAccounts, "set accounts to between 1 and %d", maxAccounts)
 	p.require(w.Connections >= 1, "set connections to at least 1")
 	p.require(w.Addresses >= 0 && w.Addresses <= 1<<16, "set addresses to at most 65,536, or leave it out")
+	p.require(!w.Network.Public || w.Accounts <= maxPublicAccounts,
+		"set accounts to at most %d, since a public network's genesis lists them all", maxPublicAccounts)
+	p.require(!w.Network.Public || len(w.Faults) == 0, "a public network takes no faults, so inject them by other means")
 	w.validateNetwork(&p)
 	w.validateTransactions(&p)
 	w.validateMix(&p, "", w.Mix)

@@ -1,4 +1,4 @@
-// Package workload reads the files that docs/workloads.md describes, and draws their traffic. It has no clock and no
+// Package workload reads the files that workloads/README.md describes, and draws their traffic. It has no clock and no
 // I/O beyond Load: the same file and seed give the same arrivals on every machine.
 //
 // workload.go defines the file format, validate.go checks a file, faults.go describes the faults, phases.go answers
@@ -112,6 +112,7 @@ func (p *Phase) rateAt(seconds float64) float64 {
 // Network holds changes to the defaults of a local network.
 type Network struct {
 	Gateways        *int     `json:"gateways,omitempty"`
+	Public          bool     `json:"public,omitempty"`
 	Standbys        bool     `json:"standbys,omitempty"`
 	Zones           bool     `json:"zones,omitempty"`
 	LeadZone        string   `json:"leadZone,omitempty"`
@@ -127,7 +128,7 @@ func Load(path string) (*Workload, error) {
 	}
 	w, err := Parse(text)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w\ndocs/workloads.md describes every field", path, err)
+		return nil, fmt.Errorf("%s: %w\nworkloads/README.md describes every field", path, err)
 	}
 	return w, nil
 }

@@ -52,6 +52,7 @@ func TestTheShippedWorkloadsLoad(t *testing.T) {
 func TestErrorsNameTheField(t *testing.T) {
 	for _, c := range [][3]string{
 		{`"rampTo"`, `"rampUpTo"`, `unknown field "rampUpTo"`},
+		{`"escrowEther"`, `"public": true, "escrowEther"`, "a public network takes no faults"},
 		{`"seed": 7,`, `"seed": 7`, "line 2"},
 		{`"accounts": 1000`, `"accounts": "many"`, "accounts"},
 		{`"connections": 4`, `"connections": 0`, "set connections"},

@@ -36,6 +36,13 @@ func (w Way) LimpsBeside(other Way) bool {
 
 func (w Way) isFarBeside(other Way) bool { return w.ToLeader >= max(farLeader, 3*other.ToLeader) }
 
+// IsFitBeside reports whether a client that has left w should come back from the other way. That takes more than not to limp:
+// the margins are half as large, and a delay that both gateways have excuses nothing.
+func (w Way) IsFitBeside(other Way) bool {
+	isQuicker := other.ToGateway+other.ToLeader < (w.ToGateway+w.ToLeader)*7/8-1500*time.Microsecond
+	return !isQuicker || w.ToLeader < max(farLeader, other.ToLeader+farLeader/2)
+}
+
 var leaderTiming = regexp.MustCompile(`\bleader;dur=([0-9]{1,7}(?:\.[0-9]+)?)`)
 
 // probeWay measures the way through a gateway. ok is false unless the gateway answers, and has a leader.
@@ -94,6 +101,25 @@ func findBetter(gateway string, others []string) string {
 		}
 	}
 	return ""
+}
+
+// isFitAgain reports whether a gateway is fit beside the current one, or either does not say where its leader is.
+// A probe may have to connect, or meet a pause, so the quicker of two counts.
+func isFitAgain(gateway, current string) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), maxCheck)
+	defer cancel()
+	probeTwice := func(server string) (Way, bool) {
+		first, firstOK := probeWay(ctx, server)
+		way, ok := probeWay(ctx, server)
+		way.ToGateway = min(way.ToGateway, first.ToGateway)
+		return way, firstOK && ok
+	}
+	own, ok := probeTwice(gateway)
+	if !ok || own.ToLeader < farLeader {
+		return ctx.Err() == nil
+	}
+	other, ok := probeTwice(current)
+	return !ok || own.IsFitBeside(other)
 }
 
 // othersAfter returns the servers but one, beginning with the next after it.

@@ -50,7 +50,7 @@ func (r *Return) Done(now time.Time) {
 }
 
 // IsWorthReturning reports whether a gateway answers in time, has heard from the leader that a chain gets promises, and
-// does not limp beside the one that the client uses now.
+// is fit beside the one that the client uses now.
 func IsWorthReturning(gateway, current string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), returnPause)
 	defer cancel()
@@ -59,7 +59,7 @@ func IsWorthReturning(gateway, current string) bool {
 	if Direct.Call(ctx, gateway, &slots, "keelhaul_slots") != nil || !slices.Contains(slots, slot{true}) {
 		return false
 	}
-	return findBetter(gateway, []string{current}) == ""
+	return isFitAgain(gateway, current)
 }
 
 // ReturnIfDue makes a pool of gateways prefer its first again once that is worth it. Call it with each use of the

@@ -155,7 +155,7 @@ func (g *Generator) compose(requests ...*request) {
 		if r.IsBound {
 			r.call = g.appendTerms(r.call, r.Request)
 		}
-		if r.arrival.NextBlockOnly {
+		if r.NextBlockOnly = r.arrival.NextBlockOnly; r.NextBlockOnly {
 			r.call = append(r.call, `,"maxBlocksAhead":"0x1"`...)
 		}
 		if r.AsksResults = r.arrival.AsksResults; r.AsksResults {
@@ -189,7 +189,7 @@ func (g *Generator) fill(txs []transaction, r *request) {
 			tx.to, tx.gas, tx.value = g.tokens[leg.Chain], workload.TokenTransferGas, uint256.Int{}
 		}
 		if i == len(r.Legs)-1 && a.Kind == workload.Overspend {
-			tx.value.Add(&tx.value, new(uint256.Int).Lsh(g.run.Genesis.InitialBalance, 1))
+			tx.value.Add(&tx.value, new(uint256.Int).Lsh(g.funds, 1))
 		}
 	}
 	if r.IsBound {

@@ -18,9 +18,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/holiman/uint256"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/poll"
@@ -57,7 +59,8 @@ type Generator struct {
 	checkers     []*checker
 	poller       *poll.Poller
 	silences     rpcclient.Silences
-	limps        []limpCheck // by gateway
+	funds        *uint256.Int // what each account starts with
+	limps        []limpCheck  // by gateway
 
 	start      atomic.Pointer[time.Time]
 	open       atomic.Int64 // requests that are scheduled and have not ended
@@ -75,6 +78,9 @@ func New(run *history.Run, gateways []string, label string) *Generator {
 		addedSigners: addedSigners{known: map[common.Address]bool{}},
 		run:          run, gateways: gateways, domain: run.Genesis.Domain(), keys: newKeyring(label, w.Accounts),
 		ended: make(chan *history.Request, endedQueueLength),
+	}
+	if g.funds = run.Genesis.InitialBalance; w.Network.Public {
+		g.funds = genesis.Ether(publicEther)
 	}
 	g.tokens = make([]common.Address, chains)
 	g.limps = make([]limpCheck, len(gateways))

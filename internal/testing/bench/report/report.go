@@ -1,4 +1,4 @@
-// Package report turns a history into the bench report of docs/api.md, and into a summary for people. Every figure
+// Package report turns a history into the bench report of docs/bench.md, and into a summary for people. Every figure
 // comes from the requests themselves, so the report of several load generators is as exact as that of one.
 //
 // report.go defines the report. tally.go and faults.go compute the figures that come from requests, and usage.go and stages.go those
@@ -132,6 +132,8 @@ type Second struct {
 	LatencyMs map[string]float64 `json:"latencyMs"`
 	Arrived   uint64             `json:"arrived"` // receipts that arrived in this second, whenever requested
 	GapMs     float64            `json:"gapMs"`   // the longest gap between receipts that began in this second
+	// Outwaited counts the requests that got unavailable after their only block had closed.
+	Outwaited uint64 `json:"outwaited"`
 }
 
 // A Chain holds one rollup's figures in one phase. A block belongs to the phase that contains the mean scheduled time

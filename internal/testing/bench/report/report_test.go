@@ -131,6 +131,24 @@ func TestANeedlessRefusalCountsAsAMiss(t *testing.T) {
 }
 
 // A fault slows the answers from 5 s on, until the lead moves at 7 s. A second one stops them from 15 s to 17.5 s.
+func TestOnlyARequestWhoseOneBlockHasClosedIsOutwaited(t *testing.T) {
+	run, _ := stalledRun()
+	r := new(Report)
+	tally := newTally(run, r)
+	for _, request := range []history.Request{ // The block closes at 1.68 s.
+		{NextBlockOnly: true, Refusal: refusal.Unavailable, Latency: 679_000},
+		{NextBlockOnly: true, Refusal: refusal.Unavailable, Latency: 680_000},
+		{NextBlockOnly: true, Refusal: refusal.ChainLagging, Latency: second},
+		{Refusal: refusal.Unavailable, Latency: second},
+	} {
+		request.Scheduled, request.Outcome, request.Legs = second, history.Refused, []history.Leg{{Chain: 3}}
+		tally.add(&request)
+	}
+	if got := r.Seconds[1].Outwaited; got != 1 {
+		t.Errorf("%d requests are outwaited, and not one", got)
+	}
+}
+
 func TestEachFaultHasItsOwnFigures(t *testing.T) {
 	run, _ := stalledRun()
 	run.Faults = []history.Fault{{Fault: workload.Fault{At: 5, For: new(6.0)}}, {Fault: workload.Fault{At: 15, For: new(1.0)}}}

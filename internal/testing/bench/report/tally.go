@@ -1,6 +1,7 @@
 package report
 
 import (
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -140,7 +141,21 @@ func (t *tally) add(r *history.Request) {
 		for i := range r.Legs {
 			phase.Chains[r.Legs[i].Chain].LegsRefused++
 		}
+		if t.isOutwaited(r) {
+			t.report.Seconds[r.Scheduled/second].Outwaited++
+		}
 	}
+}
+
+// isOutwaited reports whether a request that accepts only the next blocks got unavailable after one of them had closed.
+func (t *tally) isOutwaited(r *history.Request) bool {
+	const cutoffMs = 320 // A block closes this long before its seal, at the shipped tuning.
+	return r.NextBlockOnly && r.Refusal == refusal.Unavailable && slices.ContainsFunc(r.Legs, func(leg history.Leg) bool {
+		closedAt := func(at history.Time) promise.BlockNumber {
+			return t.run.Genesis.BlockAt(int(leg.Chain), t.run.StartMs+at.Duration().Milliseconds()+cutoffMs)
+		}
+		return closedAt(r.Done()) > closedAt(r.Scheduled)
+	})
 }
 
 // addLatency counts how long a request of the phase with that index has waited for its answer.

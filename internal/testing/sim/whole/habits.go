@@ -24,7 +24,7 @@ func (u *users) act(sender *user) {
 	}
 	habit := anyOf(u.pay, anyOf(
 		u.repeat, u.overspend, u.skipNonce, u.sendBurst, u.readNonce, u.resendLeg, u.payAndWait, u.payInTime, u.payOnTerms,
-		u.payOutOfOrder,
+		u.payOutOfOrder, u.payInNextBlocks, u.payInNextBlocks,
 	))
 	habit(sender, legs)
 }

@@ -20,8 +20,11 @@ func (w *world) playUpkeep() {
 		}
 		w.rest()
 	}
-	if w.random.IntN(4) == 0 {
+	switch w.random.IntN(8) {
+	case 0, 1:
 		w.stopForLong()
+	case 2:
+		w.floodReads()
 	}
 }
 

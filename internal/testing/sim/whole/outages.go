@@ -70,7 +70,7 @@ func (w *world) readLiveness() []liveness {
 }
 
 // outageAt returns the last block that the sequencers had seen, if by a promise's verdict the record showed an outage of theirs
-// around its statement. It follows "Sureties" in docs/money.md.
+// around its statement. It follows "What a surety repays" in internal/record/transit/README.md.
 func (w *world) outageAt(p *judgedPromise, blocks []liveness) (heard uint64, isOutage bool) {
 	blocksIn := func(ms int64) uint64 { return uint64((ms-1)/w.Genesis.SettlementBlockMs + 1) }
 	stated := uint64(0)

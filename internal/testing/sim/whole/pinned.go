@@ -2,6 +2,7 @@ package whole
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -23,6 +24,8 @@ const (
 	removedChainIsAwaited = 1941
 	muteChainLeaves       = 1942
 	resendFindsDamage     = 1943
+	unfitMembersRemain    = 1302
+	readsStayDown         = 1384
 )
 
 // pinned has a script for each bug that seeds have shown. Its faults are fixed, so no change of code reshuffles them.
@@ -41,6 +44,9 @@ var pinned = map[knownBug]script{
 	legsAreDropped:        {"all sequencers lose legs that they could not send", (*world).loseUnsentLegs, false},
 	expiryIsInDoubt:       {"requests expire after an override", (*world).expireAfterAnOverride, false},
 	witnessesAreAwaited:   {"the members restart without their witnesses", (*world).electWithoutWitnesses, true},
+	unfitMembersRemain:    {"a member is to leave beside two that a chain does not feed", (*world).addAndRemoveBesideUnfedMembers, true},
+	readsStayDown:         {"a gateway is asked for more reads than it can relay", (*world).floodReads, true},
+	coldGatewayCollapses:  {"such a flood finds the gateway without connections", (*world).floodReadsWithoutConnections, true},
 	slowAfterSettling:     {"all clocks go back", (*world).setClocksBack, true},
 }
 
@@ -81,6 +87,12 @@ func (w *world) restartBeforeAFirstStart() {
 func (w *world) cutPowerAfterARemoval() {
 	w.removeChainBy(func(arguments ...string) { w.order(arguments...) })
 	w.heal(w.inject(powerCut, w.of(config.Settlement)))
+}
+
+func (w *world) addAndRemoveBesideUnfedMembers() {
+	if w.addReplica(config.Settlement, new(sync.WaitGroup)); w.settle() {
+		w.removeBesideUnfedMembers()
+	}
 }
 
 func (w *world) removeAMuteChain() {

@@ -116,6 +116,20 @@ func TestAResendIsAnsweredOnceADamagedLeaderHasHandedOver(t *testing.T) {
 	passPinned(t, resendFindsDamage, 6, "resends that found damage")
 }
 
+// Guarantees: G31.
+func TestNoMemberLeavesAMajorityThatAChainDoesNotFeed(t *testing.T) {
+	passPinned(t, unfitMembersRemain, 1, unsafeRemovals)
+}
+
+// Guarantees: G16.
+func TestAGatewayServesMostOfItsCapacityInAFloodOfReads(t *testing.T) {
+	passPinned(t, readsStayDown, 1, readFloods)
+}
+
+func TestAGatewayWithoutConnectionsServesMostOfItsCapacityInAFloodOfReads(t *testing.T) {
+	knownbug.Expect(t, 3440, playPinned(t, coldGatewayCollapses))
+}
+
 func TestASenderWhoseLegsAllLandIsServedAsSoonAsOthers(t *testing.T) {
 	passPinned(t, senderInDoubt, pinnedNetworks, "fault: disk stall")
 }

@@ -39,6 +39,9 @@ func (w *world) changeReplicas() {
 		}
 		if count := len(w.of(role)); count == 3 || (count == 4 && w.random.IntN(2) == 0) {
 			w.addReplica(role, &faults)
+			if faults.Wait(); role == config.Settlement && w.random.IntN(2) == 0 && w.settle() {
+				w.removeBesideUnfedMembers()
+			}
 		} else {
 			w.removeReplica(role, &faults)
 		}
@@ -142,4 +145,25 @@ func (w *world) removeReplica(role config.Role, faults *sync.WaitGroup) {
 		w.nodes, w.retired = w.nodes.without(nodes{leaving}), append(w.retired, leaving)
 		w.reloadTopology()
 	}
+}
+
+const unsafeRemovals = "removals that would leave no majority with a chain's blocks"
+
+// removeBesideUnfedMembers orders a removal while so many of the other members are cut from a chain that the rest would be
+// no majority. Their log is whole, so only the command can refuse that (G31).
+func (w *world) removeBesideUnfedMembers() {
+	const untilNoticed = 6 * time.Second
+	members, chain := w.of(config.Settlement), oneOf(w.random, w.of(config.ChainRole)...)
+	leaving := oneOf(w.random, members...)
+	rest := members.without(nodes{leaving})
+	unfed := rest[len(rest)/2:]
+	i := w.inject(fault{"partial cut", impaired, func(_ *world, i *incident) {
+		i.cut(linksBetween(unfed, chain.twins()))
+	}}, slices.Concat(unfed, chain.twins()))
+	time.Sleep(untilNoticed)
+	w.judge.counts[unsafeRemovals]++
+	if printed, err := w.run("admin", "remove-member", leaving.Name, "--config", w.Dir); err == nil || !strings.Contains(err.Error(), "nothing was changed") {
+		w.judge.violate(commandsWork, "%s is to leave while %v get no blocks of %s: %v: %s", leaving, unfed, chain, err, printed)
+	}
+	w.heal(i)
 }

@@ -137,6 +137,8 @@ type promiseParameter struct {
 }
 
 type limits struct {
+	MaxBlocksAhead hexutil.Uint64 `json:"maxBlocksAhead,omitempty"`
+
 	Blocks      []blockLimit   `json:"blocks,omitempty"`
 	ExpiresAtMs hexutil.Uint64 `json:"expiresAtMs,omitempty"`
 	Penalty     hexutil.Uint64 `json:"penalty,omitempty"`
@@ -347,7 +349,7 @@ func (u *users) send(r *request, gateway *node) error {
 	raw := r.parameter().Txs
 	asked := u.now()
 	receipt := new(promise.Receipt)
-	if len(raw) == 1 && !r.hasLimits() && !r.isBound && asked == r.sent && rand.N(3) == 0 {
+	if len(raw) == 1 && !r.hasLimits() && r.limits.MaxBlocksAhead == 0 && !r.isBound && asked == r.sent && rand.N(3) == 0 {
 		r.isFromWallet = true
 		chain := u.Genesis.Chains[u.Genesis.ChainByID(r.txs[0].ChainId().Uint64())]
 		if err := call(gateway.URL()+"/chain/"+chain.Name, nil, "eth_sendRawTransaction", raw[0]); err != nil {

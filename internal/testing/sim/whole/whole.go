@@ -13,7 +13,8 @@
 //   - network.go builds the network, and keeps its nodes running.
 //   - faults.go, disks.go, disasters.go and mistakes.go harm it, and operator.go and runbook.go look after it.
 //     replicas.go adds and removes sequencers and settlement members.
-//   - users.go, habits.go, sockets.go and resends.go send requests. readers.go, streams.go and final.go read what is final.
+//   - users.go, habits.go, nextblocks.go, sockets.go and resends.go send requests. readers.go, streams.go and final.go read
+//     what is final, and readfloods.go reads too much.
 //   - money.go moves ether between the ledger and the chains, and moneyjudge.go checks that none is made or lost.
 //     cashbook.go checks that each disk has the pages of its payouts. public.go and publicjudge.go have what differs on a public network.
 //   - promises.go and record.go judge the answers, waits.go the waits, and progress.go the broken promises.
