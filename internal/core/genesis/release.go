@@ -18,8 +18,10 @@ const (
 	Release5 Release = 5
 	// Release6 keeps a cashbook, from which a successor takes its ledger. CHANGELOG.md lists its other rules.
 	Release6 Release = 6
+	// Release7 corrects rules about money. CHANGELOG.md lists them.
+	Release7 Release = 7
 	// LatestRelease is this program's own release.
-	LatestRelease = Release6
+	LatestRelease = Release7
 )
 
 // FirstRelease returns the release that is in force at block 0.

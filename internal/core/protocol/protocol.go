@@ -40,8 +40,8 @@ type Sender interface {
 type Version uint16
 
 const (
-	NewestVersion Version = 14
-	OldestVersion Version = 13
+	NewestVersion Version = 15
+	OldestVersion Version = 14
 )
 
 // A Tag names a message on the wire. The tag of a removed message is never used again.

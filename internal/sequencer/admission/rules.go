@@ -23,8 +23,10 @@ const (
 	Rules10 Rules = 10
 	// Rules11 are the rules of genesis.Release6.
 	Rules11 Rules = 11
+	// Rules12 are the rules of genesis.Release7.
+	Rules12 Rules = 12
 	// LatestRules is the newest version that this release can run.
-	LatestRules = Rules11
+	LatestRules = Rules12
 )
 
 // RulesOf returns the version under which a leader writes while a release is in force.
