@@ -58,6 +58,7 @@ var (
 	// The public packages must build on every operating system, so they may import only these internal packages.
 	portable = set{
 		"internal/core/genesis",
+		"internal/core/penalty",
 		"internal/core/refusal",
 		"internal/platform/batchcrypto/keccak",
 		"internal/platform/fasthex",
@@ -65,6 +66,7 @@ var (
 	}
 
 	pure = set{
+		"internal/core/penalty",
 		"internal/gateway/forwarder",
 		"internal/record/ledger",
 		"internal/record",

@@ -28,6 +28,9 @@ var errUnreadableAnswer = refusal.OutcomeUnknown.Because("the sequencer's answer
 var errOldRules = refusal.Unavailable.Saying("this call had no effect, because the network admits nothing under the rules " +
 	"of a release before 5; its operator must run keelhaul admin finish-upgrade")
 
+var errAwaitsRelease7 = refusal.PenaltyTooLow.Saying("until the operator runs keelhaul admin finish-upgrade, a bound " +
+	"request with so low a penalty needs a minPenalty above zero")
+
 // An outcomeReader turns the leader's outcomes into replies for clients. It caches the Merkle tree of the last signed
 // batch, because the next outcome nearly always belongs to the same batch.
 type outcomeReader struct {
@@ -49,6 +52,8 @@ func (r *outcomeReader) replyTo(ended *forwarder.Result[*replyTarget]) (any, err
 	switch {
 	case kind == protocol.KindNonce && ended.Outcome.Refusal == refusal.SenderRecovering:
 		return ended.Outcome.NextNonce(), err
+	case ended.Outcome.Refusal == refusal.BundleRequired && ended.Tag.request.AwaitsRelease7(r.genesis):
+		return nil, errAwaitsRelease7
 	case err != nil:
 		return nil, err
 	case result == nil && ended.Tag.unlessRepeat != nil:

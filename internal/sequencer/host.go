@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/sequencer/answer"
 	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
 	"github.com/keelhaul/keelhaul/internal/sequencer/history"
@@ -58,6 +59,7 @@ func (h *nodeHost) Gateways() []string { return h.Transport.Gateways() }
 
 func (h *nodeHost) Decided(raftlog.EntryID) {
 	h.checker.HasRelease6.Store(h.sequencer.hasRelease6())
+	h.checker.HasRelease7.Store(h.sequencer.book.Rules() >= admission.Rules12)
 }
 
 // maxQueuedLegBytes bounds the legs that wait for a chain whose socket is full.

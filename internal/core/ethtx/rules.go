@@ -5,8 +5,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/penalty"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 )
 
@@ -31,6 +33,16 @@ func (tx *Tx) PaidGas(c *genesis.Chain) uint64 {
 		return floorGas(tx.data)
 	}
 	return tx.Gas
+}
+
+// Fee returns the fee that the transaction surely pays on a chain, which buys its penalty.
+func (tx *Tx) Fee(c *genesis.Chain) uint256.Int {
+	return penalty.Fee(tx.PaidGas(c), tx.GasPrice(c.HeaderBaseFee()))
+}
+
+// BaseFee is Fee at the chain's base fee.
+func (tx *Tx) BaseFee(c *genesis.Chain) uint256.Int {
+	return penalty.Fee(tx.PaidGas(c), uint256.Int{c.BaseFee})
 }
 
 // floorGas returns the floor that EIP-7623 sets for a transaction with that data.

@@ -18,10 +18,14 @@ import (
 )
 
 // Check reports what an action would do in the next block (step 3), and changes nothing. If done is true, the action
-// has taken effect already. If err is a refusal, the action would be skipped. Otherwise it would take effect.
+// has taken effect already. If err is a refusal, the action would be skipped, or misjudged by the rules of release 6.
+// Otherwise it would take effect.
 func (s *State) Check(a *record.Action, history History) (done bool, err error) {
 	e := evidence{State: s, history: history, now: s.Height + 1}
 	_, done, err = e.check(a)
+	if !done && err == nil && s.Release() == genesis.Release6 {
+		err = e.checkIsJudgedRightly(a)
+	}
 	if e.err != nil {
 		return false, e.err
 	}

@@ -38,6 +38,8 @@ type evidence struct {
 	block *record.Block
 	// now is the number of the settlement block at which the questions are asked.
 	now uint64
+	// foreseesRelease7 has the rules of release 7 answer, although they are not in force yet.
+	foreseesRelease7 bool
 	// pruned is set if a lookup needed a pruned block. That is harmless only for a block beyond the look-back.
 	pruned bool
 	// err is the first failure of history, other than refusal.Pruned.

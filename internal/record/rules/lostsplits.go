@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/penalty"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
@@ -27,7 +28,7 @@ func legID(leg *promise.Leg) common.Hash { return crypto.Keccak256Hash(record.En
 func bundleID(bundle *promise.Bundle) common.Hash { return splitID(bundle, common.Address{}) }
 
 // checkLostSplit is checkSplit for a leg that has no statement, in a block that became final at finalAt. It changes what is due
-// into what the lost promise would have paid.
+// into what the lost promise would surely have paid.
 func (e *evidence) checkLostSplit(a *record.Action, leg *boundLeg, finalAt uint64, due *paidSplit) (done bool, err error) {
 	const mayBeLost = "the transaction's promise may have been lost in an override; claim its receipt"
 	if e.Tree == nil || finalAt < e.Tree.First || e.carriedUntil(leg.chain, leg.BlockNumber) > 0 {
@@ -40,6 +41,10 @@ func (e *evidence) checkLostSplit(a *record.Action, leg *boundLeg, finalAt uint6
 		return false, refusal.NoSplit.Because(mayBeLost)
 	}
 	due.ID, due.Payee, due.bundle = legID(&leg.Leg), leg.bundle.Beneficiary, bundleID(leg.bundle)
+	if !e.isBeforeRelease7() {
+		rates := penalty.RatesOf(e.genesis)
+		due.Penalty = rates.OfLostSplit(leg.baseFee, &leg.terms)
+	}
 	if e.isPaid(due.ID) || e.isPaid(due.bundle) {
 		return true, nil
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/penalty"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
 	"github.com/keelhaul/keelhaul/promise"
@@ -32,7 +33,7 @@ func (a *blockApplier) presumePaid(by issuer, p *promise.Promise) {
 	}
 	if !left.IsZero() {
 		a.Presumed = append(a.Presumed, record.PresumedPayment{
-			Issuer: uint(by), PromiseHash: p.Hash(), Beneficiary: p.Beneficiary, Amount: lesser(left, cappedPenalty(p)),
+			Issuer: uint(by), PromiseHash: p.Hash(), Beneficiary: p.Beneficiary, Amount: penalty.Least(left, cappedPenalty(p)),
 		})
 	}
 }
@@ -76,4 +77,4 @@ func (a *blockApplier) cancelRepeatedWithdrawals() {
 }
 
 // above returns a - b, or zero if b is larger.
-func above(a, b uint256.Int) uint256.Int { return *a.Sub(&a, new(lesser(a, b))) }
+func above(a, b uint256.Int) uint256.Int { return *a.Sub(&a, new(penalty.Least(a, b))) }

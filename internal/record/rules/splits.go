@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/penalty"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
@@ -107,6 +108,9 @@ type boundLeg struct {
 	bundle *promise.Bundle
 	index  int // in the bundle
 	chain  int
+	terms  penalty.Terms
+	// fee is what the leg pays, and baseFee what it would pay at the base fee.
+	fee, baseFee uint256.Int
 }
 
 func (s *State) readSplit(split *record.Split) (leg boundLeg, err error) {
@@ -130,6 +134,8 @@ func (s *State) readSplit(split *record.Split) (leg boundLeg, err error) {
 		return leg, refusal.NoSplit.Because("the transaction is not a leg of its bundle")
 	}
 	leg.Leg = *legAt(&leg.tx, split.BlockNumber, split.Position)
+	leg.terms = penalty.Terms{Cap: leg.bundle.Penalty, Min: leg.bundle.MinPenalty}
+	leg.fee, leg.baseFee = leg.tx.Fee(&s.genesis.Chains[leg.chain]), leg.tx.BaseFee(&s.genesis.Chains[leg.chain])
 	return leg, nil
 }
 
@@ -151,7 +157,7 @@ func (e *evidence) checkSplit(a *record.Action) (due paidSplit, done bool, err e
 	if err != nil {
 		return due, false, err
 	}
-	due = leg.payment(e.genesis, e.now)
+	due = e.paymentFor(&leg)
 	if e.isPaid(due.ID) || slices.ContainsFunc(e.Splits.Paid, func(p paidSplit) bool { return p.ID == due.ID }) {
 		return due, true, nil
 	}
@@ -172,7 +178,7 @@ func (e *evidence) checkSplit(a *record.Action) (due paidSplit, done bool, err e
 		if !slices.Contains(p.Legs, leg.Leg) {
 			continue
 		}
-		if leg.isKeptBy(e.genesis, p, a.Split.OtherTx) && p.Deadline <= span.height+e.lookback {
+		if leg.isKeptBy(p, e.floorOf(&leg), a.Split.OtherTx) && p.Deadline <= span.height+e.lookback {
 			err = refusal.NoSplit.Because("promise %d has the whole bundle on its terms, and is honored or paid", p.Sequence)
 		}
 		return due, false, err
@@ -258,10 +264,8 @@ func (e *evidence) excerptPassing(a *record.Action, leg *boundLeg) (passing pass
 }
 
 // isKeptBy reports whether a statement has the leg's whole bundle on its terms, as far as the record and otherTx show.
-func (leg *boundLeg) isKeptBy(g *genesis.Genesis, p *promise.Promise, otherTx []byte) bool {
+func (leg *boundLeg) isKeptBy(p *promise.Promise, floor uint256.Int, otherTx []byte) bool {
 	bundle := leg.bundle
-	floor := lesser(leg.penaltyAt(g, *uint256.NewInt(g.Chains[leg.chain].BaseFee)), *g.LargePenalty)
-	least := cmp.Or(bundle.MinPenalty, floor)
 	if len(p.Legs) != len(bundle.Legs) || p.Legs[leg.index] != leg.Leg {
 		return false
 	}
@@ -275,40 +279,35 @@ func (leg *boundLeg) isKeptBy(g *genesis.Genesis, p *promise.Promise, otherTx []
 			return false
 		}
 	}
-	return p.Beneficiary == bundle.Beneficiary && !p.Penalty.Lt(&least) && p.LegsFollow()
+	return p.Beneficiary == bundle.Beneficiary && !p.Penalty.Lt(&floor) && p.LegsFollow()
 }
 
-// payment returns what a split of the leg costs. The bundle's beneficiary was chosen by its first sender, so any other
+// floorOf returns the lowest penalty that an honest promise with the leg can have.
+func (e *evidence) floorOf(leg *boundLeg) uint256.Int {
+	rates := penalty.RatesOf(e.genesis)
+	if e.isBeforeRelease7() {
+		return rates.FloorBeforeRelease7(leg.baseFee, &leg.terms)
+	}
+	return rates.Floor(leg.baseFee, &leg.terms)
+}
+
+// paymentFor returns what a split of the leg costs. The bundle's beneficiary was chosen by its first sender, so any other
 // sender is paid itself.
-func (leg *boundLeg) payment(g *genesis.Genesis, now uint64) paidSplit {
-	bundle, sender := leg.bundle, leg.tx.From
-	due := paidSplit{ID: splitID(bundle, sender), Height: now, Payee: sender, Missed: 1<<len(bundle.Legs) - 1}
+func (e *evidence) paymentFor(leg *boundLeg) paidSplit {
+	bundle, sender, rates := leg.bundle, leg.tx.From, penalty.RatesOf(e.genesis)
+	due := paidSplit{ID: splitID(bundle, sender), Height: e.now, Payee: sender, Missed: 1<<len(bundle.Legs) - 1}
 	if sender == bundle.Legs[0].Sender {
 		due.Payee = bundle.Beneficiary
 	}
-	bought := leg.penaltyAt(g, leg.tx.GasPrice(g.Chains[leg.chain].HeaderBaseFee()))
-	if bought.Lt(&bundle.MinPenalty) {
-		bought = bundle.MinPenalty
+	due.Penalty = rates.OfSplit(leg.fee, &leg.terms)
+	if e.isBeforeRelease7() {
+		due.Penalty = rates.OfSplitBeforeRelease7(leg.fee, &leg.terms)
 	}
-	due.Penalty = lesser(cmp.Or(bundle.Penalty, bought), *g.MaxPenalty)
 	return due
 }
 
 func splitID(bundle *promise.Bundle, sender common.Address) common.Hash {
 	return crypto.Keccak256Hash(bundle.Hash().Bytes(), sender[:])
-}
-
-// penaltyAt returns the penalty that the leg's own fee buys at a gas price.
-func (leg *boundLeg) penaltyAt(g *genesis.Genesis, price uint256.Int) uint256.Int {
-	penalty := lesser(price, *g.MaxPenalty)
-	for _, factor := range []uint64{leg.tx.PaidGas(&g.Chains[leg.chain]), g.PenaltyMultiple} {
-		penalty = lesser(*penalty.Mul(&penalty, uint256.NewInt(factor)), *g.MaxPenalty)
-	}
-	return penalty
-}
-
-func lesser(a, b uint256.Int) uint256.Int {
-	return slices.MinFunc([]uint256.Int{a, b}, func(a, b uint256.Int) int { return a.Cmp(&b) })
 }
 
 // checkUnstatedLimit refuses a payment that would exceed maxUnstatedPenalties. The late ones of a chain also have that limit

@@ -40,19 +40,28 @@ func splitGame(t *testing.T, release genesis.Release) *rulestest.Game {
 }
 
 func newSwap(g *rulestest.Game, position promise.Position, data ...byte) *swap {
-	s, options := &swap{Game: g}, client.Options{Penalty: big.NewInt(splitPenalty), Beneficiary: rulestest.Alice}
+	return newSwapOn(g, position, promise.Bundle{Penalty: uint256.Int{splitPenalty}, MinPenalty: uint256.Int{splitPenalty}},
+		types.DynamicFeeTx{Data: data})
+}
+
+// newSwapOn returns a swap with the penalties of terms, whose legs are like a draft.
+func newSwapOn(g *rulestest.Game, position promise.Position, terms promise.Bundle, draft types.DynamicFeeTx) *swap {
+	s, options := &swap{Game: g}, client.Options{Beneficiary: rulestest.Alice}
 	keys := [...]*ecdsa.PrivateKey{rulestest.UnlistedKey, rulestest.StandbyKey}
 	var legs []client.UnsignedLeg
 	for chain, header := range g.Headers {
 		s.legs[chain] = g.Leg(chain, header.Number+1, position, 0)
 		options.Blocks = append(options.Blocks, client.BlockRange{ChainID: header.ChainID, Max: header.Number + 1})
-		tx := &types.DynamicFeeTx{ChainID: new(big.Int).SetUint64(header.ChainID), Nonce: uint64(position), Data: data}
+		tx := new(draft)
+		tx.ChainID, tx.Nonce = new(big.Int).SetUint64(header.ChainID), uint64(position)
 		legs = append(legs, client.UnsignedLeg{From: rulestest.AddressOf(keys[chain]), Tx: tx})
 	}
 	var err error
 	s.bundle, err = client.Bind(legs, options)
 	rulestest.Must(g.T, err)
+	s.bundle.Penalty, s.bundle.MinPenalty = terms.Penalty, terms.MinPenalty // The client would not name a minimum of zero.
 	for i, leg := range legs {
+		leg.Tx.AccessList[0].StorageKeys[0] = s.bundle.Hash()
 		tx := types.MustSignNewTx(keys[i], types.LatestSignerForChainID(leg.Tx.ChainID), leg.Tx)
 		s.legs[i].TxHash = tx.Hash()
 		s.raw[i], _ = tx.MarshalBinary()

@@ -35,6 +35,8 @@ const checkers = 2
 type Checker struct {
 	// HasRelease6 is protocol.Heartbeat.HasRelease6 of this replica.
 	HasRelease6 atomic.Bool
+	// HasRelease7 says that this replica's book has the rules of release 7, and so the record has them too.
+	HasRelease7 atomic.Bool
 
 	node    *node.Node
 	latency prometheus.Observer
@@ -81,6 +83,8 @@ type parsedFrame struct {
 	needsQuickChain bool
 	// needsRelease6 is set if a request does.
 	needsRelease6 bool
+	// takesAnyPenalty is set if a request does.
+	takesAnyPenalty bool
 }
 
 // txNames are what a gateway says of a transaction.
@@ -106,6 +110,9 @@ func (c *Checker) Receive(gateway string, messages []any) []any {
 		f.gateway = gateway
 		f.takeHints(submit.Hints)
 		f.checkForm(c.node.Net.Current())
+		if f.err == nil && f.takesAnyPenalty && !c.HasRelease7.Load() {
+			submit.Requests = protocol.WithoutMisjudgedTerms(c.node.Net.Current(), submit.Requests)
+		}
 		if _, isDistrusted := c.distrusted.Load(gateway); f.err == nil && !isDistrusted {
 			unchecked := &UncheckedSubmit{Submit: submit, RequestCount: f.requestCount}
 			messages[i], unchecked.Check = unchecked, c.enqueue(f)
@@ -225,6 +232,7 @@ func (c *Checker) Check(frames [][]byte) *Check {
 func (c *Checker) parse(frame []byte) *parsedFrame {
 	f := c.buffers.Get().(*parsedFrame)
 	f.arrived, f.txs, f.named, f.needsQuickChain, f.needsRelease6 = time.Now(), f.txs[:0], f.named[:0], false, false
+	f.takesAnyPenalty = false
 	in := wire.Reader{Rest: frame}
 	for f.requestCount = 0; in.More(); f.requestCount++ {
 		if f.requestCount == protocol.MaxFrameRequests {
@@ -235,6 +243,7 @@ func (c *Checker) parse(frame []byte) *parsedFrame {
 		f.txs = append(f.txs, f.request.Txs...)
 		f.needsQuickChain = f.needsQuickChain || (len(f.request.Txs) > 0 && f.request.MaxBlocksAhead == 0)
 		f.needsRelease6 = f.needsRelease6 || f.request.NeedsRelease6()
+		f.takesAnyPenalty = f.takesAnyPenalty || f.request.TakesAnyPenalty
 	}
 	for i := range f.txs {
 		f.named = append(f.named, txNames{f.txs[i].Hash, f.txs[i].From})
