@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -16,6 +18,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/bench/report"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+	"github.com/keelhaul/keelhaul/internal/testing/history"
+	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
 
 // shortSlots shortens a slot from 2 s to 500 ms and a settlement block from 1 s to 200 ms, so that verdicts come
@@ -160,7 +164,7 @@ func TestARollingRestartRefusesAndBreaksNothing(t *testing.T) {
 		terminate(name)
 	}
 	s.checkServes()
-	refusedNothing(t, s.auditUnharmed())
+	s.refusedNothing(s.auditUnharmed())
 	testGatewayDrains(t, s)
 }
 
@@ -180,16 +184,38 @@ func TestARestartOfAPausedChainBreaksNothing(t *testing.T) {
 }
 
 // refusedNothing checks that the load met no refusal.
-func refusedNothing(t *testing.T, r report.Report) {
-	t.Helper()
-	for second, counts := range r.Seconds {
-		if len(counts.Refused) > 0 {
-			t.Logf("second %d of the load has the refusals %v", second, counts.Refused)
+func (s *loadedNetwork) refusedNothing(r report.Report) {
+	s.t.Helper()
+	for reason, count := range r.Refused {
+		if count != 0 {
+			s.logRefusals()
+			s.t.Fatalf("%d requests were refused as %s, of the refusals %v", count, reason, r.Refused)
 		}
 	}
-	for reason, count := range r.Refused {
-		check(t, expect(count == 0, "%d requests were refused as %s", count, reason))
+}
+
+// logRefusals prints the terms of the first valid requests that were refused, and what their gateways said.
+func (s *loadedNetwork) logRefusals() {
+	dirs, _ := filepath.Glob(filepath.Join(s.output, "history", "*"))
+	saved, err := history.Open(dirs...)
+	check(s.t, err)
+	left := 50
+	for r := range saved.Requests {
+		if r.Kind != workload.Valid || r.Outcome != history.Refused || left == 0 {
+			continue
+		}
+		left--
+		sent := time.UnixMilli(saved.StartMs).Add(r.Scheduled.Duration())
+		var legs []string
+		for _, leg := range r.Legs {
+			chain := int(leg.Chain)
+			untilSeal := saved.Genesis.SealMs(chain, saved.Genesis.BlockAt(chain, sent.UnixMilli())+1) - sent.UnixMilli()
+			legs = append(legs, fmt.Sprintf("nonce %d on %s, %d ms before a seal", leg.Nonce, saved.Genesis.Chains[chain].Name, untilSeal))
+		}
+		s.t.Logf("at %s, sender %d sent %q (next block only: %t, bound: %t, attempts: %d), and after %v got %v %q",
+			sent.Format("15:04:05.000"), r.Sender, legs, r.NextBlockOnly, r.IsBound, r.Attempts, r.Latency.Duration(), r.Refusal, r.Problem)
 	}
+	check(s.t, saved.Err())
 }
 
 // testGatewayDrains checks that a gateway that is asked to stop still answers a request that it has already received.

@@ -62,7 +62,7 @@ func TestGatewaysComeAndGoAndNothingIsRefused(t *testing.T) {
 
 	testAGatewayThatNoOtherNodeHasHeardOf(t, s)
 	testAPIKeysChangeWithNoRestart(t, s)
-	refusedNothing(t, s.auditUnharmed())
+	s.refusedNothing(s.auditUnharmed())
 }
 
 // testAGatewayThatNoOtherNodeHasHeardOf adds and removes a gateway as on separate machines, where the operator's

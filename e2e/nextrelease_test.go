@@ -55,7 +55,7 @@ func TestTheNextReleaseIsInstalledOneNodeAtATime(t *testing.T) {
 
 	restartWith(harness.Binary, followers[0])
 	awaitVersion("gateway-1", followers[0], protocol.NewestVersion)
-	refusedNothing(t, s.auditUnharmed())
+	s.refusedNothing(s.auditUnharmed())
 }
 
 // buildNextRelease builds this source as the release after it. That release adds a field to every message, and sends a

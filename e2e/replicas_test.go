@@ -60,7 +60,7 @@ func TestReplicasComeAndGoAndNothingIsRefused(t *testing.T) {
 	status, _ := keelhaul(t, "status", "--dir", s.Dir).CombinedOutput() // The command fails, because it finds a problem.
 	check(t, expect(strings.Contains(string(status), "stranger has no vote"), "the status is:\n%s", status))
 	check(t, os.WriteFile(file, []byte(text), 0o644))
-	refusedNothing(t, s.auditUnharmed())
+	s.refusedNothing(s.auditUnharmed())
 	testAHalfAddedReplicaIsAddedAfterAStop(t, s)
 }
 

@@ -58,7 +58,7 @@ func TestTheReleaseBeforeIsUpgradedWithNoStop(t *testing.T) {
 		check(t, expect(err != nil, "%s went back after the upgrade:\n%s", name, output))
 		old.start(harness.Binary, name)
 	}
-	refusedNothing(t, old.withoutClosedBlocks(s.auditUnharmed()))
+	s.refusedNothing(old.withoutClosedBlocks(s.auditUnharmed()))
 	old.stop("quay")
 	check(t, os.RemoveAll(old.node("quay").DataDir)) // Release 5 refuses a disk with compressed blocks.
 	old.launch(old.binary, "quay")

@@ -51,7 +51,7 @@ func TestAChainWithAStandbyLosesEitherNodeAndRefusesNothing(t *testing.T) {
 	succeeds(t, admin("add-standby", "tallis")...)
 	succeeds(t, "status", "--config", s.Config.Dir, "--wait", harness.Timeout.String())
 	checkQuayWorks()
-	refusedNothing(t, s.auditUnharmed())
+	s.refusedNothing(s.auditUnharmed())
 }
 
 // awaitTwins waits until both nodes of a chain are ready, and have every block that either has as final now.

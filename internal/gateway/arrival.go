@@ -7,14 +7,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-const (
-	// transitAllowance is how long a request may take into the book of a healthy network, with its blocks still counting from
-	// its arrival there. Without it, a calm network would refuse the requests that arrive just before a cut-off. It also
-	// covers a slow leader until it has made way, and a failover on a busy host. See journal/limits-by-any-clock.md.
-	transitAllowance = time.Second
-	// maxHeartbeatGap is the time of ten heartbeats.
-	maxHeartbeatGap = 250 * time.Millisecond
-)
+// transitAllowance is how long a request may take into the book of a healthy network, with its blocks still counting from
+// its arrival there. Without it, a calm network would refuse the requests that arrive just before a cut-off. It also
+// covers a slow leader until it has made way, and a failover on a busy host. See journal/limits-by-any-clock.md.
+const transitAllowance = time.Second
 
 // A heardHeartbeat is a leader's heartbeat, with the time of its arrival and the rules of that time.
 type heardHeartbeat struct {
@@ -37,11 +33,11 @@ func (g *gateway) noteHandOver(now time.Time) {
 // hasTermsToFix reports whether a request needs fixTerms.
 func hasTermsToFix(r *protocol.Request) bool { return r.NamesBlocksAhead || r.ExpiresAtMs != 0 }
 
-// allowance returns the transitAllowance of a request that is read now, or 0 if a fault is known to delay it: the gateway
-// has stood still since the request may have arrived, or has no leader, or one that has fallen silent. A hand-over is no fault.
-func (h *heardHeartbeat) allowance(arrived, now time.Time, hasLeader bool) time.Duration {
-	isServed := (hasLeader && now.Sub(h.at) < maxHeartbeatGap) || now.Sub(h.handOverAt) < transitAllowance
-	if arrived.Before(now) || !isServed {
+// allowance returns the transitAllowance of a request that is read now, or 0 if a fault has already lasted that long: the
+// gateway has stood still, or has heard neither a leader nor of a hand-over. A shorter gap may be a busy host's.
+func (h *heardHeartbeat) allowance(arrived, now time.Time) time.Duration {
+	silence := min(now.Sub(h.at), now.Sub(h.handOverAt))
+	if max(silence, now.Sub(arrived)) >= transitAllowance {
 		return 0
 	}
 	return transitAllowance

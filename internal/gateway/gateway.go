@@ -51,8 +51,6 @@ type gateway struct {
 	// leaderLog is the Log of the last leader's heartbeat.
 	leaderLog atomic.Uint64
 	slots     slotMemory
-	// hasLeader says whether the Forwarder followed a leader at the last Flush.
-	hasLeader atomic.Bool
 	// lastHeartbeat is nil until a leader has been heard.
 	lastHeartbeat atomic.Pointer[heardHeartbeat]
 	// bookEnd is Forwarder.BookEnd, as of the last results.
@@ -172,8 +170,6 @@ func (g *gateway) Flush(now time.Time) {
 		}
 		g.Reuse(results)
 	}
-	leader, _ := g.Leader()
-	g.hasLeader.Store(leader != "")
 	g.recovery.allow(now, g.submittedUnits+g.Room(now))
 	g.metrics.backlog.Set(float64(g.Backlog() + g.recovery.length()))
 }

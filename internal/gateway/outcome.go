@@ -156,6 +156,9 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 		if r.needsUpgrade {
 			return errOldRules
 		}
+		if o.Number == protocol.BlocksHaveClosed {
+			return o.Refusal.Because("the blocks that maxBlocksAhead allows on %s closed while the request was on its way", chain.Name)
+		}
 	case refusal.UnknownChain:
 		if !chain.IsOpen() {
 			return errRemoved(chain)

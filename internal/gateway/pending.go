@@ -134,7 +134,7 @@ func (g *gateway) enqueue(p *pendingRequest, reply jsonrpc.Reply) {
 	if hasTermsToFix(p.request) {
 		heard := g.lastHeartbeat.Load()
 		if p.awaitsLeader = heard == nil; heard != nil {
-			heard.fixTerms(p.request, p.arrived.Add(heard.allowance(p.arrived, now, g.hasLeader.Load())))
+			heard.fixTerms(p.request, p.arrived.Add(heard.allowance(p.arrived, now)))
 		}
 	}
 	p.reply = reply

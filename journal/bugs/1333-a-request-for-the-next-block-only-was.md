@@ -10,8 +10,8 @@
   `Book.lastBlockFor` counts from that. A limit in `blocks` would have changed the hash of a bound bundle. A request
   that is not held gets a second for its way. The first try gave it 50 ms, and a busy host then refused 26 of 3,600
   requests. An independent check also found that a new gateway stamped nothing, so that now holds such a request until
-  it hears a leader. A request gets no second if the gateway knows of a fault: it has stood still, has no leader, or has
-  not heard that for 250 ms.
+  it hears a leader. A request gets no second if the gateway knows of a fault that has lasted as long: it has stood still,
+  or has heard no leader (bug 4101).
 - **Cost:** Six bytes in such a request. It now gets `unavailable` in a restart that crosses a cut-off: its terms win
   over G30. The rule starts at `finish-upgrade`. The default of three blocks still counts from the book.
 - **Test:** `TestBlocksAheadCountFromTheArrivalAtTheGateway`, `TestARequestThatIsNotHeldCountsFromItsArrival`,

@@ -251,6 +251,9 @@ func (o *Outcome) OpenBlock() promise.BlockNumber { return promise.BlockNumber(o
 // SenderHasCode is the Number of a refusal.Unsupported that concerns the sender of Leg, and not its recipient.
 const SenderHasCode = 1
 
+// BlocksHaveClosed is the Number of a refusal.Unavailable of a request whose blocks on Chain closed on its way to the book.
+const BlocksHaveClosed = 1
+
 // A SignedBatch is all that the receipts of a batch share.
 type SignedBatch struct {
 	Batch     promise.Batch     `pb:"1"`

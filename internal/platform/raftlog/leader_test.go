@@ -353,3 +353,27 @@ func TestAPatientHandOverWaitsForASlowDiskButNotForEver(t *testing.T) {
 		t.Fatalf("the leader waited for %v", waited)
 	}
 }
+
+// The operator's command repeats its order until it is done.
+func TestALeaderThatIsRemovedWaitsForASlowSuccessorOnce(t *testing.T) {
+	e := elect(t, 10)
+	for _, id := range []uint64{2, 3} {
+		e.acknowledge(id, e.Position().Last.Index)
+		e.peer(id).canLead, e.peer(id).isFit, e.peer(id).term, e.peer(id).suspect = true, true, e.Term(), false
+	}
+	e.ElectionTimeout = 120 * time.Millisecond
+	e.links.ElectionTimeout = e.ElectionTimeout
+	removal, began := Change{Remove, e.Self}, e.now
+	if err := e.changeList(removal); err != nil {
+		t.Fatal(err)
+	}
+	for e.raft.BasicStatus().LeadTransferee != 0 && e.now.Sub(began) < time.Minute {
+		_ = e.changeList(removal) // It is refused while the leader hands over, or changes nothing.
+		e.tick()
+		e.deliver(2, 9, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
+		e.deliver(3, 9, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
+	}
+	if waited := e.now.Sub(began); waited < HandOverPatience || waited >= 3*time.Second {
+		t.Fatalf("the leader waited for %v", waited)
+	}
+}

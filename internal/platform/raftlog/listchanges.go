@@ -119,7 +119,7 @@ func (r *Replica) changeList(c Change) error {
 		return err
 	}
 	if c.Name == r.Self {
-		return r.HandOver("", 0)
+		return r.HandOver("", HandOverPatience)
 	}
 	next, _ := c.appliedTo(r.list)
 	// Obeying first keeps the entry from a replica that it removes. With the entry, that replica would neither campaign

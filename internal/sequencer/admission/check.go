@@ -296,8 +296,8 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	case tail < acceptable.Min && (block < acceptable.Min || !b.expiresBeforeOpening(r)):
 		// A leg in a later block would close the tail for everyone else, which only one that does not fit may do.
 		return Decision{Refusal: refusal.TooEarly, Chain: chain, Leg: uint8(i)}
-	case c.First > last: // Its blocks have closed on its way here.
-		return Decision{Refusal: refusal.Unavailable}
+	case c.First > last:
+		return Decision{Refusal: refusal.Unavailable, Chain: chain, Number: protocol.BlocksHaveClosed}
 	case isAfterLastBlock(r, tx.ChainID, block) || !c.holds(space) || block > last:
 		return Decision{Refusal: refusal.BlockFull, Chain: chain}
 	case !executesInTime:

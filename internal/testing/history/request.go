@@ -31,7 +31,7 @@ type Request struct {
 	Attempts  uint32
 	Outcome   Outcome
 	Refusal   refusal.Reason
-	Problem   string // what was wrong with the answer, if Outcome is Garbled
+	Problem   string // what was wrong with the answer, if Outcome is Garbled; or the message of an unusual refusal
 	Legs      []Leg
 	Receipt   *Receipt `rlp:"nil"`
 	// IsBound is set if the legs are bound, and the request names its penalty and its beneficiary.

@@ -118,7 +118,7 @@ func (k *checker) read(a *answer) bool {
 	switch r.Latency = min(timeout, a.arrived.Since(r.Scheduled)); {
 	case r.Latency == timeout:
 	case got.refusal.reason != refusal.None:
-		r.Outcome, r.Refusal = history.Refused, got.refusal.reason
+		r.Outcome, r.Refusal, r.Problem = history.Refused, got.refusal.reason, got.message
 	case got.problem != nil:
 		r.Outcome, r.Problem = history.Garbled, got.problem.Error()
 	default:

@@ -44,6 +44,8 @@ func (g *Generator) readRefusal(failure *fastjson.Value) (d refusalDetails) {
 type parsedAnswer struct {
 	id      uint64
 	refusal refusalDetails
+	// message is that of a refusal which has several causes, and which no workload provokes.
+	message string
 	problem error
 	receipt promise.Receipt
 }
@@ -58,6 +60,9 @@ func (k *checker) readAnswer(text []byte) (a parsedAnswer, isAnswer bool) {
 		return a, false
 	}
 	a.id, a.refusal = parsed.GetUint64("id"), k.readRefusal(parsed.Get("error"))
+	if a.refusal.reason == refusal.Unavailable || a.refusal.reason == refusal.ChainLagging {
+		a.message = string(parsed.GetStringBytes("error", "message"))
+	}
 	if result := parsed.Get("result"); result != nil {
 		a.problem = a.receipt.FromJSON(result)
 	} else if a.refusal.reason == refusal.None {
