@@ -33,7 +33,7 @@ func TestTheReleaseBeforeIsUpgradedWithNoStop(t *testing.T) {
 	admin := func(args ...string) []string { return append([]string{"admin", "--dir", old.dir}, args...) }
 
 	for _, role := range []config.Role{config.Gateway, config.Sequencer, config.Settlement, config.Oracle, config.ChainRole} {
-		fails(t, "runs release 5", admin("finish-upgrade")...)
+		fails(t, "runs release 6", admin("finish-upgrade")...)
 		for _, node := range old.nodes {
 			if node.Role == role {
 				old.restartWith(harness.Binary, node.Name)
@@ -60,11 +60,11 @@ func TestTheReleaseBeforeIsUpgradedWithNoStop(t *testing.T) {
 	}
 	s.refusedNothing(old.withoutClosedBlocks(s.auditUnharmed()))
 	old.stop("quay")
-	check(t, os.RemoveAll(old.node("quay").DataDir)) // Release 5 refuses a disk with compressed blocks.
+	check(t, os.RemoveAll(old.node("quay").DataDir))
 	old.launch(old.binary, "quay")
 	harness.Eventually(t, "status names a chain that has gone back", func() error {
 		output, _ := command(t, harness.Binary, "status", "--dir", old.dir).CombinedOutput() // It fails if there is a problem.
-		return expect(strings.Contains(string(output), "quay runs release 5, so it credits no payouts"), "it says:\n%s", output)
+		return expect(strings.Contains(string(output), "quay runs release 6, but release 7 is in force"), "it says:\n%s", output)
 	})
 	old.restartWith(harness.Binary, "quay")
 	succeeds(t, admin("set-chain", "quay", "--gas-limit", "3000000000")...)

@@ -13,7 +13,7 @@ import (
 )
 
 // ReleaseBefore is the commit of the release before this one.
-const ReleaseBefore = "3f7daad9"
+const ReleaseBefore = "f030f396"
 
 // Command prepares a program that gets SIGTERM when its test ends, and SIGKILL if the test process dies.
 func Command(t *testing.T, argv ...string) *exec.Cmd {
@@ -46,22 +46,29 @@ func Succeeds(t *testing.T, program string, args ...string) string {
 // BuildCommit builds the keelhaul command as it was at a commit of this repository.
 func BuildCommit(t *testing.T, commit string) string {
 	t.Helper()
+	return buildCommit(t, commit, "go build -trimpath -o bin/ ./cmd/keelhaul")
+}
+
+// BuildCommitWithEngine is BuildCommit, and puts that commit's engine beside the command.
+func BuildCommitWithEngine(t *testing.T, commit string) string {
+	t.Helper()
+	return buildCommit(t, commit, "go build -trimpath -o bin/ ./cmd/keelhaul && go -C engine build -trimpath -o ../bin/ ./cmd/"+geth.ProgramName)
+}
+
+func buildCommit(t *testing.T, commit, build string) string {
+	t.Helper()
 	dir := t.TempDir()
-	const script = `git -C "$(git rev-parse --show-toplevel)" archive "$0" | tar -xC "$1" &&
-		cd "$1" && go build -trimpath -o bin/ ./cmd/keelhaul`
+	script := `git -C "$(git rev-parse --show-toplevel)" archive "$0" | tar -xC "$1" && cd "$1" && ` + build
 	if output, err := Command(t, "bash", "-o", "pipefail", "-c", script, commit, dir).CombinedOutput(); err != nil {
 		t.Fatalf("building %s, which needs a clone with its history: %v\n%s", commit, err, output)
 	}
 	return filepath.Join(dir, "bin", "keelhaul")
 }
 
-// LinkGeth puts the engine beside a keelhaul command. A command of an earlier release gets stock geth.
+// LinkGeth puts the engine beside this release's keelhaul command.
 func LinkGeth(t *testing.T, binary string) {
 	t.Helper()
-	name := geth.ProgramName
-	if binary != Binary {
-		name = gethtest.Stock
-	}
+	const name = geth.ProgramName
 	if err := os.Symlink(gethtest.Program(t, name), filepath.Join(filepath.Dir(binary), name)); !os.IsExist(err) { // Tests share it.
 		Must(t, err)
 	}

@@ -56,7 +56,7 @@ func TestLife(t *testing.T) {
 		{"an added chain", l.addChain},
 		{"a moved member", func() { l.moveNode("settlement-1") }},
 		{"a rotated key", l.rotateKey},
-		{"payouts before the cashbook", l.payOutEverywhere},
+		{"payouts before the upgrade", l.payOutEverywhere},
 		{"the upgrade", l.upgrade},
 		{"another penalty", l.claimPenalty},
 		{"payouts", l.payOutEverywhere},
@@ -89,7 +89,7 @@ func TestTheRecoveriesOfTheReleaseBeforeStayGood(t *testing.T) {
 		{"its payouts", l.payOutEverywhere},
 		{"a backup", func() { saved = l.backUpWithBooks() }},
 		{"the upgrade", l.upgrade},
-		{"payouts with the cashbook", l.payOutEverywhere},
+		{"payouts after it", l.payOutEverywhere},
 		{"a successor from that backup alone", func() { l.goBackTo(saved) }},
 		{"the payouts again", l.payOutEverywhere},
 	})
@@ -114,8 +114,7 @@ func (l *life) live(steps []step) {
 
 // found starts a network of the release before, on which Quay has an EVM. All nodes prune early, but for one oracle.
 func found(t *testing.T) *life {
-	old := harness.BuildCommit(t, harness.ReleaseBefore)
-	harness.LinkGeth(t, old)
+	old := harness.BuildCommitWithEngine(t, harness.ReleaseBefore)
 	harness.LinkGeth(t, harness.Binary)
 	harness.TakeCores(t, harness.BusyNetwork)
 	dir, port := harness.Reserve(t)

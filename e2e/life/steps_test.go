@@ -238,9 +238,7 @@ func (l *life) losePages() {
 // succeed goes on from a backup and the chains' disks. Only those know of the last trade and withdrawals.
 func (l *life) succeed() {
 	l.backUpWithBooks()
-	if l.Binary == harness.Binary {
-		l.withdraw()()
-	}
+	l.withdraw()()
 	l.trade()
 	l.audit()
 	var disks []string

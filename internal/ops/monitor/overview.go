@@ -157,7 +157,7 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 	for i, node := range nodes {
 		o.addNode(node, statuses[i])
 	}
-	o.checkChainsReleases()
+	o.checkReleases()
 	o.checkTopologies(network, statuses)
 	o.checkLists(nodes, statuses)
 	o.checkSigners(byRole[config.Sequencer], len((&config.Topology{Nodes: nodes}).Of(config.Sequencer)))

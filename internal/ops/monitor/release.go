@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 )
 
@@ -52,11 +51,11 @@ func (o *Overview) CheckIsUpgraded() error {
 	return nil
 }
 
-// checkChainsReleases reports a chain's node that has gone back to a program without the cashbook. An empty disk does not stop that.
-func (o *Overview) checkChainsReleases() {
+// checkReleases reports each node that has gone back to an earlier program. Only a disk can stop that, and not an empty one.
+func (o *Overview) checkReleases() {
 	for _, n := range o.Nodes {
-		if n.Role == config.ChainRole && n.State != Down && n.Release < genesis.Release6 && o.Release >= genesis.Release6 {
-			o.report("%s runs release %d, so it credits no payouts; upgrade it", n.Name, n.Release)
+		if n.State != Down && n.Release < o.Release {
+			o.report("%s runs release %d, but release %d is in force; upgrade it", n.Name, n.Release, o.Release)
 		}
 	}
 }

@@ -79,7 +79,7 @@ func (n *network) create(random *rand.Rand, mayPrune bool) {
 	g.Chains[1].OffsetMs = oneOf(random, 0, g.SlotMs/3)
 	slotsMs := mixSlots(g, random)
 	if !slices.ContainsFunc(g.Chains, func(c genesis.Chain) bool { return c.SlotMs != 0 }) && random.IntN(3) == 0 {
-		g.Release = genesis.Release5 // No network serves under older rules.
+		g.Release = genesis.Release6
 	}
 	if n.foundingChains = len(g.Chains); n.isPublic {
 		makePublic(g)
