@@ -98,7 +98,7 @@ func (a *blockApplier) removeSettledChains() {
 		isSettled := c.IsLeaving() && c.ClosedAt <= completeAt && !a.hasPendingLeg(c)
 		// A removal is one step, so a chain leaves in the very block that commits its balances.
 		isEmptied := c.IsLeaving() && a.Release() >= genesis.Release6 && a.Transit.Chains[chain].Exit.Stage == transit.Emptied
-		if (isSettled || isEmptied) && (!a.ConservesEther() || a.Transit.BeginExit(a.genesis, chain)) {
+		if (isSettled || isEmptied) && (!a.ConservesEther() || a.Transit.BeginExit(a.genesis, chain, a.Release())) {
 			a.SetRules(a.genesis.RemoveChain(chain, a.Height))
 		}
 	}

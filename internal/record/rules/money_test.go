@@ -306,18 +306,29 @@ func TestASuccessorRepeatsThePayoutsAndUndoesTheDepositsOfLostBlocks(t *testing.
 // After a recovery, all of a chain's ether may be in payouts that it has to credit again.
 // Guarantees: G51.
 func TestAnEmptyChainCreditsItsPayoutsBeforeItLeaves(t *testing.T) {
-	g := publicGame(t)
+	g, payout := removeAnEmptyChainDuringAPayout(t, genesis.LatestRelease)
+	wantBob(t, g, 70, transit.Pending)
+	g.SealPayouts(ferrow, 0, payout)
+	g.EndBlock()
+	wantBob(t, g, 70, transit.Credited)
+}
+
+// Guarantees: G34.
+func TestInARecordOfRelease6AnEmptyChainsPayoutsGoBack(t *testing.T) {
+	g, _ := removeAnEmptyChainDuringAPayout(t, genesis.Release6)
+	wantBob(t, g, 100, transit.Returned)
+}
+
+func removeAnEmptyChainDuringAPayout(t *testing.T, release genesis.Release) (g *rulestest.Game, payout *record.Action) {
+	g = publicGame(t, func(g *genesis.Genesis) { g.Release = release })
 	g.Transit.Chains[ferrow].Deposited = transit.Allocated(g.Config, ferrow)
 	g.PayBob(ferrow, 100)
-	payout := g.PayoutOf(0, ferrow, 30)
+	payout = g.PayoutOf(0, ferrow, 30)
 	g.EndBlock(payout)
 	tx := &record.OperatorTx{Kind: record.RemoveChain, Nonce: g.Nonce(), Chain: &record.ChainTerms{Name: g.Config.Chains[ferrow].Name}}
 	rulestest.Must(t, tx.Sign(g.Genesis, rulestest.OperatorKey))
 	g.EndBlock(&record.Action{OperatorTx: tx})
 	g.Body.Actions = append(g.Body.Actions, record.Complete(g.Height))
 	g.EndBlock()
-	wantBob(t, g, 70, transit.Pending)
-	g.SealPayouts(ferrow, 0, payout)
-	g.EndBlock()
-	wantBob(t, g, 70, transit.Credited)
+	return g, payout
 }

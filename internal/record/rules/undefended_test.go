@@ -28,7 +28,7 @@ func TestARetiredKeyTakesNoCollateral(t *testing.T) {
 
 func TestTheOperatorCannotStateALeavingChainsEtherAsItsOwn(t *testing.T) {
 	g := publicGame(t)
-	g.Transit.BeginExit(g.Config, ferrow)
+	g.Transit.BeginExit(g.Config, ferrow, g.Release())
 	knownbug.Expect(t, 1553, func() error {
 		if g.Transit.CheckReturn(g.Config, ferrow, evm.Credits{}.Append(g.Config.Operator, uint256.NewInt(500))) == nil {
 			return errors.New("the operator can take Bob's 500 wei")

@@ -45,9 +45,9 @@ func (t *Transit) Unreturned(g *genesis.Genesis, chain int) uint256.Int {
 }
 
 // BeginExit notes that a closed chain has no promise left, and reports whether it may leave.
-func (t *Transit) BeginExit(g *genesis.Genesis, chain int) (mayLeave bool) {
+func (t *Transit) BeginExit(g *genesis.Genesis, chain int, release genesis.Release) (mayLeave bool) {
 	c := t.Chains[chain]
-	exit, awaitsPayouts := &c.Exit, c.Book != nil && len(c.queue) > 0 // Before release 6, those went back to their payers.
+	exit, awaitsPayouts := &c.Exit, release >= genesis.Release7 && len(c.queue) > 0 // Before that, those went back to their payers.
 	if exit.Stage == Trading && new(t.Supply(g, chain)).IsZero() && !awaitsPayouts {
 		exit.Stage = Emptied
 	}

@@ -40,7 +40,7 @@ func (b *Book) causeToAwaitContracts(r *protocol.Request, leg uint8, arrivalMs u
 		return cause{}
 	}
 	sum, isKnown := c.reportedCredits(sender, last)
-	if !isKnown && b.Rules >= Rules11 {
+	if !isKnown && b.Rules >= Rules12 {
 		return cause{forCredits, leg, first}
 	}
 	open := c.openCredits(sender)

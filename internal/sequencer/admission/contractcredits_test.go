@@ -82,3 +82,14 @@ func TestARequestWaitsForAPayoutAndAContractsPaymentThatItNeedsTogether(t *testi
 	w.pass(0)
 	w.expect("7.0 insufficient_funds")
 }
+
+// Guarantees: G30.
+func TestUnderTheRulesOfRelease6NobodyWaitsForAChainsReport(t *testing.T) {
+	w := newRigWithSealedCalls(t)
+	w.Rules, w.rules = Rules11, Rules11
+	w.send(w.call(spend{from: 3}))
+	w.expect("waits")
+	if asked := w.SendersAwaitingCredits(ferrow); asked != nil || w.waiting.all[0].Cause.State != forFinality {
+		t.Errorf("the request waits for %+v, which release 6 does not know", w.waiting.all[0].Cause)
+	}
+}

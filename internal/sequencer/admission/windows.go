@@ -30,7 +30,7 @@ type BlockWindow struct {
 	Skip uint8 `rlp:"optional"`
 	// Executed is zero unless the chain has an EVM, and Rules11 are in force.
 	Executed protocol.Executed `rlp:"optional"`
-	// Credited is zero unless, moreover, requests wait for it.
+	// Credited is zero unless, moreover, Rules12 are in force, and requests wait for it.
 	Credited protocol.Credited `rlp:"optional"`
 }
 

@@ -127,7 +127,10 @@ func (w *WindowChooser) chooseWindow(now time.Time, chain int, commitMargin time
 	}
 	window.First = lastClosed + 1
 	if status.Executed != nil && w.book.Rules() >= admission.Rules11 {
-		window.Executed, window.Credited = *status.Executed, link.credited()
+		window.Executed = *status.Executed
+	}
+	if status.Executed != nil && w.book.Rules() >= admission.Rules12 {
+		window.Credited = link.credited()
 	}
 
 	untilSealMs := g.SealMs(chain, window.First) - chainMs
