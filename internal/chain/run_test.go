@@ -16,7 +16,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
-func TestAChainsNodeSavesAnAttestationBeforeItsEventLoopSeesIt(t *testing.T) {
+// stoppedNode returns a chain's node whose Run has returned.
+func stoppedNode(t *testing.T) *node.Node {
 	port, release, err := devnet.ReservePorts()
 	Want(t, "error", err, nil)
 	defer release()
@@ -32,9 +33,21 @@ func TestAChainsNodeSavesAnAttestationBeforeItsEventLoopSeesIt(t *testing.T) {
 	Want(t, "error", err, nil)
 	n.AnchorDir = t.TempDir()
 	stopped, stop := context.WithCancel(t.Context())
-	stop() // Nothing else can then save the attestation.
+	stop()
 	Want(t, "error", Run(stopped, n), nil)
+	t.Cleanup(n.Close)
+	return n
+}
 
+// A replica closes its anchor only at its exit, and a process that found the anchor in use would replace it.
+func TestNoOtherProcessGetsTheDataDirectoryWhileANodeFinishes(t *testing.T) {
+	n := stoppedNode(t)
+	_, err := disk.TryLockDir(n.DataDir)
+	Want(t, "the error of another lock", err, disk.ErrLocked)
+}
+
+func TestAChainsNodeSavesAnAttestationBeforeItsEventLoopSeesIt(t *testing.T) {
+	n := stoppedNode(t) // Nothing else can then save the attestation.
 	n.Prepare("settlement-1", []any{&protocol.SettlementStatus{Height: 7, Attestation: &protocol.Attestation{Height: 7}}})
 	if a := store.SavedAttestation(disk.OS, n.DataDir); a == nil || a.Height != 7 {
 		t.Errorf("the disk has the attestation %+v", a)

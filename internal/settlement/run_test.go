@@ -90,7 +90,11 @@ func (c *cluster) start(names ...string) {
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		done := make(chan error)
-		go func() { done <- run(ctx, n) }()
+		go func() {
+			err := run(ctx, n)
+			n.Close()
+			done <- err
+		}()
 		c.stops[name] = func() {
 			cancel()
 			if err := <-done; err != nil && !(name == c.ofLostHistory && errors.Is(err, verdictstore.ErrFork)) {

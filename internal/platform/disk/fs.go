@@ -46,9 +46,9 @@ type File interface {
 	// LockToRead takes a shared lock, which makes LockToWrite fail until the file is closed. LockToRead returns false
 	// if a writer has the lock, or if the file has lost its name.
 	LockToRead() bool
-	// LockToWrite takes an exclusive lock, which keeps readers out until the file is closed. LockToWrite returns false
-	// if the file has a reader, or more hard links than maxLinks.
-	LockToWrite(maxLinks int) bool
+	// LockToWrite takes an exclusive lock, which keeps readers out until the file is closed. LockToWrite returns ErrInUse
+	// if another has a lock on the file, or it has more hard links than maxLinks. Any other error says nothing about that.
+	LockToWrite(maxLinks int) error
 
 	Hints
 }

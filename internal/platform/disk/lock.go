@@ -4,11 +4,15 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync"
 	"syscall"
 )
 
 // ErrLocked is the error of TryLockDir if the directory is locked already.
 var ErrLocked = errors.New("another process uses the directory")
+
+// ErrInUse is the error of File.LockToWrite if somebody else may be using the file.
+var ErrInUse = errors.New("the file is in use")
 
 // LockDir waits until nobody else holds the lock on a directory, and takes it. The lock ends when it is closed, or when
 // the process ends.
@@ -24,13 +28,18 @@ func TryLockDir(dir string) (io.Closer, error) {
 }
 
 func flock(dir string, how int) (io.Closer, error) {
-	f, err := os.Open(dir)
+	fd, err := syscall.Open(dir, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return nil, &os.PathError{Op: "open", Path: dir, Err: err}
 	}
-	if err := syscall.Flock(int(f.Fd()), how); err != nil {
-		f.Close()
+	if err := syscall.Flock(fd, how); err != nil {
+		syscall.Close(fd)
 		return nil, &os.PathError{Op: "lock", Path: dir, Err: err}
 	}
-	return f, nil
+	return dirLock(sync.OnceValue(func() error { return syscall.Close(fd) })), nil
 }
+
+// A dirLock is no os.File, which the garbage collector would close.
+type dirLock func() error
+
+func (unlock dirLock) Close() error { return unlock() }

@@ -121,13 +121,22 @@ func (f osFile) LockToRead() bool {
 	return err == nil && os.SameFile(held, named)
 }
 
-func (f osFile) LockToWrite(maxLinks int) bool {
+func (f osFile) LockToWrite(maxLinks int) error {
 	var stat unix.Stat_t
 	err := unix.Fstat(f.fd(), &stat)
-	if err != nil || int(stat.Nlink) > maxLinks {
-		return false
+	if err == nil && int(stat.Nlink) > maxLinks {
+		return ErrInUse
 	}
-	return unix.Flock(f.fd(), unix.LOCK_EX|unix.LOCK_NB) == nil
+	if err == nil {
+		err = unix.Flock(f.fd(), unix.LOCK_EX|unix.LOCK_NB)
+	}
+	switch err {
+	case nil:
+		return nil
+	case unix.EWOULDBLOCK:
+		return ErrInUse
+	}
+	return &os.PathError{Op: "lock", Path: f.Name(), Err: err}
 }
 
 func (f osFile) Preallocate(size int64) { _ = unix.Fallocate(f.fd(), 0, 0, size) }

@@ -179,7 +179,7 @@ func writable(fsys FS, path string) bool {
 		return false
 	}
 	defer f.Close()
-	return f.LockToWrite(1) // One hard link is allowed: path itself.
+	return f.LockToWrite(1) == nil // One hard link is allowed: path itself.
 }
 
 // freeBytes and freeInterval free a large file in steps, at up to 200 MB/s. On a file system that reports freed blocks
@@ -226,7 +226,7 @@ func removeGradually(fsys FS, path string) error {
 // shrink truncates a removed file step by step. It leaves alone a file that has another name, or that a reader holds.
 func shrink(fsys FS, f File) {
 	size, err := f.Size()
-	if err != nil || !f.LockToWrite(0) { // No hard link may remain.
+	if err != nil || f.LockToWrite(0) != nil { // No hard link may remain.
 		return
 	}
 	for size -= freeBytes; size > 0 && f.Truncate(size) == nil; size -= freeBytes {

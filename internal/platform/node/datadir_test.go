@@ -19,7 +19,7 @@ func TestAReplicaRefusesAListOfMembersThatIsNotItsDisks(t *testing.T) {
 			for _, name := range names {
 				n.Net.Nodes = append(n.Net.Nodes, config.Node{Name: name, Role: role})
 			}
-			defer n.release()
+			defer n.Close()
 			return n.claimDataDir()
 		}
 		for _, edited := range [][]string{{"c"}, {"c", "b", "a"}, {"a", "b", "c", "d", "e"}} {
@@ -37,7 +37,7 @@ func TestADataDirectoryBelongsToTheNodeThatFirstRanOnIt(t *testing.T) {
 	dir, network := t.TempDir(), &config.Network{Genesis: genesis.Default(time.Now())}
 	claim := func(name string) error {
 		n := &Node{Node: config.Node{Name: name, Role: config.ChainRole}, Net: network, DataDir: dir}
-		defer n.release()
+		defer n.Close()
 		return n.claimDataDir()
 	}
 	if err := errors.Join(claim("ferrow"), claim("ferrow")); err != nil {

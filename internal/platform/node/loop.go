@@ -57,7 +57,7 @@ type event struct {
 
 // Run serves the node's ports and drives actor, until ctx ends or Fail is called.
 func (n *Node) Run(ctx context.Context, actor Actor) error {
-	defer n.release()
+	defer n.closePorts()
 	defer close(n.stopped)
 	defer n.server.Close()
 	if err := n.migrateMarks(); err != nil {

@@ -18,10 +18,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -70,7 +70,7 @@ type Node struct {
 	Leaving func(now time.Time) (done bool)
 
 	// lock is the data directory, held open with an exclusive flock.
-	lock         *os.File
+	lock         io.Closer
 	public, peer net.Listener
 	server       *http.Server
 	// identity is nil on an oracle that has no certificate.
@@ -143,7 +143,8 @@ func OpenIn(network *config.Network, name, dataDir string, role config.Role) (_ 
 	}
 	defer func() {
 		if err != nil {
-			n.release()
+			n.closePorts()
+			n.Close()
 		}
 	}()
 	if err = n.claimPorts(); err != nil {
@@ -201,11 +202,10 @@ func (n *Node) claimDataDir() (err error) {
 	if err := disk.MakeDir(disk.OS, n.DataDir); err != nil {
 		return err
 	}
-	if n.lock, err = os.Open(n.DataDir); err != nil {
-		return err
-	}
-	if syscall.Flock(int(n.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
+	if n.lock, err = disk.TryLockDir(n.DataDir); errors.Is(err, disk.ErrLocked) {
 		return fmt.Errorf("another process uses %s; stop it, or give this node a directory of its own", n.DataDir)
+	} else if err != nil {
+		return err
 	}
 	owner := manifest.Of(n.Net, n.Node)
 	n.DataState, err = owner.Check(disk.OS, n.DataDir)
@@ -224,8 +224,16 @@ func (n *Node) migrateMarks() error {
 	return manifest.Of(n.Net, n.Node).Write(disk.OS, n.DataDir)
 }
 
-// release closes the ports and unlocks the data directory. It also works on a node that is only partly open.
-func (n *Node) release() {
+// Close unlocks the data directory. A role writes and closes its files after Run has returned, so only a caller that knows it
+// to have ended may call Close. A command leaves that to the end of its process.
+func (n *Node) Close() {
+	if n.lock != nil {
+		n.lock.Close()
+	}
+}
+
+// closePorts also works on a node that is only partly open.
+func (n *Node) closePorts() {
 	if n.Transport != nil {
 		n.Transport.Close()
 	}
@@ -234,5 +242,4 @@ func (n *Node) release() {
 			listener.Close()
 		}
 	}
-	n.lock.Close()
 }

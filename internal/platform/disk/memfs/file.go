@@ -4,6 +4,8 @@ import (
 	"io"
 	"io/fs"
 	"syscall"
+
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 // A file implements disk.File. Its fields are guarded by fsys.mu.
@@ -101,16 +103,16 @@ func (f *file) LockToRead() bool {
 	return f.reading
 }
 
-func (f *file) LockToWrite(maxLinks int) bool {
+func (f *file) LockToWrite(maxLinks int) error {
 	f.fsys.mu.Lock()
 	defer f.fsys.mu.Unlock()
 	otherWriter := f.inode.writing && !f.writing
 	lockedByOthers := f.inode.readers > 0 || otherWriter
 	if lockedByOthers || f.names() > maxLinks {
-		return false
+		return disk.ErrInUse
 	}
 	f.writing, f.inode.writing = true, true
-	return true
+	return nil
 }
 
 // names returns the number of hard links to the file.

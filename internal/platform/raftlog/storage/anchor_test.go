@@ -255,3 +255,33 @@ func TestASecondProcessOnOneMachineDoesNotShareTheAnchor(t *testing.T) {
 		t.Errorf("the first process has overwritten the second's anchor with %+v", found)
 	}
 }
+
+// locklessFS is a file system whose lock manager is away.
+type locklessFS struct{ disk.FS }
+
+type locklessFile struct{ disk.File }
+
+func (fsys locklessFS) OpenFile(path string, flags int) (disk.File, error) {
+	f, err := fsys.FS.OpenFile(path, flags)
+	return locklessFile{f}, err
+}
+
+func (locklessFile) LockToWrite(int) error { return syscall.ENOLCK }
+
+// Guarantees: G22.
+func TestAnAnchorThatCannotBeLockedIsKept(t *testing.T) {
+	root := t.TempDir()
+	options := Options{LogBytes: 1 << 20, Anchor: root + "/anchors/a"}
+	files, _, err := OpenFiles(disk.OS, root+"/data", options)
+	mustSucceed(t, err)
+	mustSucceed(t, errors.Join(files.Write([]Write{{Reset: 1, Entries: history{1}.entriesFrom(1)}}), files.Close()))
+
+	if _, err := openAnchor(locklessFS{disk.OS}, options.Anchor, root+"/data"); !errors.Is(err, syscall.ENOLCK) {
+		t.Errorf("without locks, the start gives %v", err)
+	}
+	files, stored, err := OpenFiles(disk.OS, root+"/data", options)
+	mustSucceed(t, err)
+	if files.Close() != nil || stored.Anchor.IsLost || stored.Anchor.End.Index != 1 {
+		t.Errorf("the next start finds %+v", stored.Anchor)
+	}
+}

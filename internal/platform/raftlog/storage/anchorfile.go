@@ -64,7 +64,11 @@ func openAnchor(fsys disk.FS, path, dataDir string) (*anchorFile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; set --anchors to a writable directory that is never backed up", err)
 	}
-	isInUse := !a.file.LockToWrite(math.MaxInt)
+	err = a.file.LockToWrite(math.MaxInt)
+	isInUse := errors.Is(err, disk.ErrInUse)
+	if err != nil && !isInUse {
+		return nil, errors.Join(fmt.Errorf("%w; the anchors need a file system with working locks", err), a.file.Close())
+	}
 	if err = errors.Join(a.read(0), a.read(slotBytes)); err == nil && isInUse {
 		err = a.replace(fsys)
 	}
@@ -89,9 +93,8 @@ func (a *anchorFile) replace(fsys disk.FS) error {
 	if err != nil {
 		return err
 	}
-	file.LockToWrite(math.MaxInt)
 	a.file, file, a.last.Anchor.IsLost = file, a.file, true
-	return file.Close()
+	return errors.Join(a.file.LockToWrite(math.MaxInt), file.Close())
 }
 
 // read takes the slot at an offset, if it is valid, and the latest so far.
