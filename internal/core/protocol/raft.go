@@ -33,6 +33,8 @@ type Raft struct {
 	HeldUs uint64 `pb:"30"`
 	// WriteUs is how many microseconds a write of the sender's log has lately taken.
 	WriteUs uint64 `pb:"34"`
+	// StalledUs is for how long the sender's oldest write has waited, or 0 if that is under an election timeout.
+	StalledUs uint64 `pb:"700"`
 
 	// Gateways and DelayUs, with CanLead, are what the sender could deliver as the leader: whom it would serve, and what a
 	// receipt would take. Outbids says that it finds this to be more than the receiver could.

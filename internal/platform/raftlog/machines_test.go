@@ -84,6 +84,9 @@ type machine struct {
 	side int // Only machines on the same side hear each other.
 	// slowTicks is the most that a slow disk adds to a write.
 	slowTicks int
+	// stallTicks is what a sick disk adds to every write, and isDeaf loses every message for the machine.
+	stallTicks int
+	isDeaf     bool
 	*process
 	// acknowledged is the last committed entry that has been durable here.
 	acknowledged uint64
@@ -211,9 +214,11 @@ func (s *site) cutLog(m *machine, entries uint64) {
 }
 
 // after calls do within so many ticks, unless the process has ended by then.
-func (p *process) after(ticks int, do func()) {
+func (p *process) after(ticks int, do func()) { p.afterAtLeast(0, ticks, do) }
+
+func (p *process) afterAtLeast(least, ticks int, do func()) {
 	s := p.s
-	at := s.now.Add(siteTick * time.Duration(1+s.random.IntN(ticks)))
+	at := s.now.Add(siteTick * time.Duration(least+1+s.random.IntN(ticks)))
 	s.events[at] = append(s.events[at], func() {
 		if p.m.process == p {
 			do()
@@ -329,14 +334,14 @@ func (p *process) reached(name string) *process {
 }
 
 func (p *process) Send(to string, message any) {
-	if peer := p.reached(to); peer != nil && p.m.failure == nil && p.s.random.Float64() >= p.s.loss {
+	if peer := p.reached(to); peer != nil && !peer.m.isDeaf && p.m.failure == nil && p.s.random.Float64() >= p.s.loss {
 		peer.after(1+int(p.s.loss*40), func() { peer.Receive(p.s.now, p.m.name, message) })
 	}
 }
 
 func (p *process) Write(w storage.Write) {
 	if p.queue = append(p.queue, w); len(p.queue) == 1 {
-		p.after(3+p.m.slowTicks, func() {
+		p.afterAtLeast(p.m.stallTicks, 3+p.m.slowTicks, func() {
 			writes := p.queue
 			p.queue = nil
 			if p.survives(p.files.Write(writes)) {

@@ -229,7 +229,7 @@ func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries
 	}
 	r.addHolders(p, envelope)
 	r.addAnchor(to, envelope)
-	r.links.Stamp(r.now, p.Link, envelope)
+	r.links.Stamp(r.now, p.Link, envelope, r.diskDelay())
 	r.judge.Stamp(p.Link, envelope)
 	if r.Stamp != nil {
 		r.Stamp(r.now, envelope)

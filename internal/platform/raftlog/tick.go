@@ -17,6 +17,10 @@ type (
 	Timing = leadership.Timing
 )
 
+// electionCallInterval is how seldom a leader ends its term so that intact voters can count. If their witnesses are away, only
+// a slow voter can elect it again, and it must then wait for that one to commit their barriers.
+const electionCallInterval = 30 * time.Second
+
 // timers is the state with which a replica carries out what package leadership decides.
 type timers struct {
 	links *leadership.Links
@@ -29,6 +33,8 @@ type timers struct {
 	isCutOff     bool          // isCutOff is set while this replica leads and hears no majority.
 	stopping     bool          // stopping is set by PrepareToStop, and keeps the replica from campaigning.
 	unheard      bool          // unheard says that the leader does not receive this replica's messages.
+	// mayCallElectionAt is the reading of Replica.clock from which electionCallInterval allows another such end of a term.
+	mayCallElectionAt time.Duration
 }
 
 // Timing returns the replica's present Timing.
@@ -95,6 +101,9 @@ func (r *Replica) tickLeader(s raft.BasicStatus, passed time.Duration, isHeartbe
 	r.isCutOff, endsTerm = r.links.JudgeSilence(r.majoritySilence())
 	switch {
 	case endsTerm || r.missesFirstCommit():
+		r.stepDown()
+	case r.clock() >= r.mayCallElectionAt && !r.isCutOff && r.needsIntactVoters():
+		r.mayCallElectionAt = r.clock() + electionCallInterval
 		r.stepDown()
 	case s.LeadTransferee == raft.None:
 		r.makeWay(r.judge.Rule(passed, r.couldSucceed))
@@ -170,7 +179,7 @@ func (r *Replica) electionAwaitsDisks() bool {
 // way to any rival with as good a log, because both would go on at the same moment.
 func (r *Replica) yields(m *pb.Message, standing voting.Standing) bool {
 	isRival := standing != voting.Suspect && (standing == r.standing() || r.tally.delayed)
-	if m.GetType() == pb.MsgPreVote && m.GetTerm() > r.Term() && isRival {
+	if m.GetType() == pb.MsgPreVote && m.GetTerm() > r.Term() && isRival && r.canAcknowledge(r.peer(m.GetFrom())) {
 		last := r.lastEntry()
 		byLog := cmp.Or(cmp.Compare(m.GetLogTerm(), last.Term), cmp.Compare(m.GetIndex(), last.Index))
 		isLater := r.tally.delayed || r.timer.Rank(r.Self) > r.timer.Rank(r.Members[m.GetFrom()-1])

@@ -122,7 +122,7 @@ func (r *Replica) filterMessage(m *pb.Message, standing voting.Standing) []*pb.M
 		refusal := &pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: &r.id, To: m.From, Term: &term, Reject: new(true)}
 		r.send(r.address(refusal))
 		return nil
-	case requestsVote && standing != voting.Trusted && r.hearsTrustedMajority():
+	case requestsVote && standing != voting.Trusted && r.canDoWithout(standing):
 		// Those replicas hold every committed entry, and can elect one of themselves. The candidate's log may only look
 		// better, because it is from a history that they gave up.
 		return nil

@@ -84,7 +84,7 @@ func (r *Replica) takeCensus() (c census) {
 			notSuspect += countIf(standing != voting.Suspect)
 		}
 		mayBeTrusted += countIf(standing == voting.Trusted)
-		promptlyTrusted += countIf(standing == voting.Trusted && (id == r.id || p.Silence < r.ElectionTimeout))
+		promptlyTrusted += countIf(standing == voting.Trusted && (id == r.id || (p.Silence < r.ElectionTimeout && r.canAcknowledge(p))))
 	}
 	majority := r.list.Majority()
 	c.hasIntactMajority = notSuspect >= majority
@@ -103,17 +103,32 @@ func countIf(holds bool) int {
 	return 0
 }
 
-// hearsTrustedMajority reports whether this replica is trusted, and forms a majority with the trusted peers that it
-// has heard from lately.
-func (r *Replica) hearsTrustedMajority() bool {
-	heard := 1
+// canAcknowledge reports whether a peer that is heard could help to elect a leader or to commit.
+func (r *Replica) canAcknowledge(p *peer) bool { return r.links.CanAcknowledge(p.Link, r.diskDelay()) }
+
+// canDoWithout reports whether this replica is trusted, and forms a majority with the trusted peers that it has heard from
+// lately. To do without an intact candidate, those must also be able to acknowledge.
+func (r *Replica) canDoWithout(candidate voting.Standing) bool {
+	count := 1
 	for i := range r.peers {
-		p := &r.peers[i]
-		if id := uint64(i + 1); id != r.id && r.isVoter(id) && p.incarnation != 0 && !p.suspect && p.Silence < r.ElectionTimeout {
-			heard++
+		id, p := uint64(i+1), &r.peers[i]
+		isTrustedVoter := id != r.id && r.isVoter(id) && p.incarnation != 0 && !p.suspect
+		count += countIf(isTrustedVoter && p.Silence < r.ElectionTimeout && (candidate == voting.Suspect || r.canAcknowledge(p)))
+	}
+	return r.trusted && r.isVoter(r.id) && count >= r.list.Majority()
+}
+
+// needsIntactVoters reports whether this leader could commit only with intact voters whose barriers are still to be
+// committed. An election lets those count at once.
+func (r *Replica) needsIntactVoters() bool {
+	counting, waiting := 1, 0
+	for _, id := range r.store.Members.Voters {
+		if p := r.peer(id); id != r.id && r.isHeard(id) && r.canAcknowledge(p) {
+			counts := r.mayReplicate(p, r.Term())
+			counting, waiting = counting+countIf(counts), waiting+countIf(!counts && p.intact)
 		}
 	}
-	return r.trusted && r.isVoter(r.id) && heard >= r.list.Majority()
+	return counting < r.list.Majority() && counting+waiting >= r.list.Majority()
 }
 
 // advanceTerm raises the replica's term to at least term. A candidate gives up its campaign, and begins another.

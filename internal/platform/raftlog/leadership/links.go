@@ -43,12 +43,14 @@ type Link struct {
 	Silence time.Duration
 
 	isKnown    bool          // isKnown says that the incarnation has been heard.
+	knownSince time.Duration // knownSince is when it was first heard.
 	beat       uint64        // beat is the Beat of the peer's latest envelope.
 	heardAt    time.Duration // heardAt is when that envelope arrived.
 	sentAt     time.Duration // sentAt is when the peer was last sent an envelope.
 	answered   time.Duration // answered is when the newest envelope left that the peer is known to have received.
 	roundTrip  time.Duration // roundTrip is the last one that was measured.
 	writeTime  time.Duration // writeTime is the peer's writeTimes.usual.
+	stalled    time.Duration // stalled is the peer's protocol.Raft.StalledUs.
 	isDeaf     bool          // isDeaf says that the peer has long had no envelope from this replica.
 	usualTrip  Floor         // usualTrip is the floor of roundTrip.
 	usualWrite time.Duration // usualWrite is the floor of the peer's writes.
@@ -228,13 +230,23 @@ func (l *Links) usualAnswerTime(writes time.Duration) time.Duration {
 	return usual
 }
 
+// CanAcknowledge reports whether a peer that is heard is of use to a majority: it hears this replica, and its disk is not far
+// slower than this one's. ownStall is for how long this replica's oldest write has waited.
+func (l *Links) CanAcknowledge(p *Link, ownStall time.Duration) bool {
+	ownWrite, itsWrite := max(l.ownWrites.usual, ownStall), max(p.writeTime, p.stalled)
+	return !p.isDeaf && itsWrite < l.LostAfter()+2*ownWrite
+}
+
 // IsStatusDue reports whether a peer has gone without an envelope for as long as it may.
 func (l *Links) IsStatusDue(now time.Time, p *Link) bool {
 	return l.Clock(now)-p.sentAt >= l.statusInterval()
 }
 
 // Stamp completes an envelope to a peer with the times of the link.
-func (l *Links) Stamp(now time.Time, p *Link, envelope *protocol.Raft) {
+func (l *Links) Stamp(now time.Time, p *Link, envelope *protocol.Raft, ownStall time.Duration) {
+	if ownStall >= l.ElectionTimeout {
+		envelope.StalledUs = micros(ownStall)
+	}
 	p.sentAt = l.Clock(now)
 	envelope.Beat, envelope.Echo, envelope.HeldUs = micros(p.sentAt), p.beat, micros(p.sentAt-p.heardAt)
 	envelope.Unheard, envelope.WriteUs = p.Silence >= l.LostAfter(), micros(l.ownWrites.usual)
@@ -243,9 +255,13 @@ func (l *Links) Stamp(now time.Time, p *Link, envelope *protocol.Raft) {
 
 // Hear records the times in a peer's envelope. knowsThisStart says that it was made for this replica's incarnation.
 func (l *Links) Hear(now time.Time, p *Link, envelope *protocol.Raft, knowsThisStart bool) {
-	p.isKnown, p.Silence = true, 0
+	if !p.isKnown {
+		p.knownSince = l.Clock(now)
+	}
+	p.isKnown, p.Silence, p.stalled = true, 0, fromMicros(envelope.StalledUs)
 	p.beat, p.heardAt, p.writeTime = envelope.Beat, l.Clock(now), fromMicros(envelope.WriteUs)
-	p.isDeaf, p.usualWrite = envelope.Unheard && knowsThisStart, fromMicros(envelope.UsualWriteUs)
+	hadTimeToHear := knowsThisStart || p.heardAt-p.knownSince >= l.LostAfter()
+	p.isDeaf, p.usualWrite = envelope.Unheard && hadTimeToHear, fromMicros(envelope.UsualWriteUs)
 	if sent := time.Duration(envelope.Echo) * time.Microsecond; knowsThisStart && p.answered <= sent && sent <= p.heardAt {
 		p.answered = sent
 		p.roundTrip = max(p.heardAt-sent-fromMicros(envelope.HeldUs), 0)
