@@ -32,6 +32,7 @@ A few terms recur:
   nothing to undo.
 - [bound-bundles.md](bound-bundles.md): A leg commits to its bundle and terms in its access list, and the record pays
   for a split that its victim reports.
+- [chains-clock.md](chains-clock.md): A chain follows a step of its host's clock only as far as the other roles have gone.
 - [cutoff.md](cutoff.md): The election timeout is 120 ms. The cut-off went from 500 to 320 ms, and permits.md took it
   back to 500 ms.
 - [late-entries.md](late-entries.md): An entry that commits too late is placed anew, so a stalled disk breaks no

@@ -29,7 +29,7 @@ func (p *process) askRelays(ctx context.Context, identity *config.Identity) {
 		if taken := progress.Executed + progress.Void; taken != legs {
 			legs, quietSince = taken, now
 		}
-		isOverdue := progress.Cursor.Block <= progress.Genesis.BlockAt(progress.Index, now.Add(-relayPatience).UnixMilli())
+		isOverdue := progress.Cursor.Block <= progress.Genesis.BlockAt(progress.Index, now.Add(-progress.ClockError-relayPatience).UnixMilli())
 		if !isOverdue || now.Sub(quietSince) < relayPatience {
 			continue
 		}

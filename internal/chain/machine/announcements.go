@@ -25,14 +25,14 @@ type announcements struct {
 }
 
 // note takes a status, which counts only if the node has its list of chains. latest is State.latestRules.
-func (a *announcements) note(now time.Time, status *protocol.SettlementStatus, latest *genesis.Genesis) {
+func (a *announcements) note(askedMs int64, status *protocol.SettlementStatus, latest *genesis.Genesis) {
 	const maxUnshownBlocks = 2 // So many blocks may have ended that a status does not show yet.
 	if latest != nil && latest.RegistryVersion < status.RegistryVersion {
 		return
 	}
 	a.untilMs = int64(status.AnnouncedMs)
 	if status.Height >= a.nextHeight {
-		a.outrunMs, a.nextMs = a.nextMs, status.AskedAt(now).UnixMilli()
+		a.outrunMs, a.nextMs = a.nextMs, askedMs
 		a.nextHeight = status.Height + maxUnshownBlocks
 	}
 }

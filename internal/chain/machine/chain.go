@@ -78,6 +78,7 @@ type Chain struct {
 	closedByLog promise.BlockNumber
 
 	tickedAt time.Time // when Tick last ran
+	clock    clock
 
 	sources  legSources
 	saving   saving
@@ -189,6 +190,7 @@ func (c *Chain) highestSequence() promise.Sequence { return max(c.state.sequence
 // Tick seals the blocks that are due, and sends the messages that are due or may have been lost.
 func (c *Chain) Tick(now time.Time) {
 	c.tickedAt = now
+	c.readClock(now)
 	c.dueAtStart = min(c.dueAtStart, c.state.genesis.BlockAt(c.state.chain, now.UnixMilli()))
 	c.requestSettlementStatus(now)
 	if c.checked() {

@@ -43,7 +43,7 @@ func (c *Chain) closedBy(r *replica) promise.BlockNumber {
 	if !c.awaitsFinality(r) {
 		return ping.Closed
 	}
-	return max(ping.Closed, s.genesis.BlockAt(s.chain, min(int64(ping.SentMs), c.finality.provenAt.UnixMilli())))
+	return max(ping.Closed, s.genesis.BlockAt(s.chain, min(int64(ping.SentMs), c.clock.ms(c.finality.provenAt))))
 }
 
 // awaitsFinality reports whether a replica's book has closed every block that can open before another one is final.

@@ -19,6 +19,7 @@
 // # Files
 //
 //   - chain.go has the event handlers and the phases. seal.go has the rule for sealing.
+//   - clock.go tells the time of day, whatever the host's clock does. gaps.go leaves out the slots of a long stop.
 //   - complete.go tells of which blocks the chain is sure to hold every leg.
 //   - sources.go chooses the sequencer from which legs are pulled, and answers Pings. saving.go acknowledges them.
 //   - verify.go and state.go check legs, charge their senders and seal blocks. execute.go has them executed.

@@ -162,13 +162,15 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 		c.twin.listedAt = now
 		c.twin.mayBeAhead.Store(true)
 	}
-	due := s.genesis.BlockAt(s.chain, status.AskedAt(now).UnixMilli())
-	f.pace.note(now, dueMark{due, status.Height}, s.genesis.GraceBlocks)
-	f.announced.note(now, status, s.latestRules)
+	c.clock.noteSettlement(now, status, s.genesis)
+	c.readClock(now)
+	askedMs := c.clock.ms(status.AskedAt(now))
+	f.pace.note(now, dueMark{s.genesis.BlockAt(s.chain, askedMs), status.Height}, s.genesis.GraceBlocks)
+	f.announced.note(askedMs, status, s.latestRules)
 	if status.Height > f.height {
 		f.behindSince = time.Time{}
 	}
-	f.height, f.release, s.due = status.Height, status.Release, withFormerTimes(now, reported.Due)
+	f.height, f.release, s.due = status.Height, status.Release, withFormerTimes(c.clock.ms(now), reported.Due)
 	if askedAt := status.AskedAt(now); askedAt.After(f.heightAt) {
 		f.heightAt = askedAt
 	}

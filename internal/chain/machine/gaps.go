@@ -30,7 +30,7 @@ func MaxBacklogMs(g *genesis.Genesis, chain int) int64 {
 
 // lastToSeal returns the last block that the chain should have sealed by now. It leaves a gap if one is called for.
 func (c *Chain) lastToSeal(now time.Time) promise.BlockNumber {
-	s, nowMs := c.state, now.UnixMilli()
+	s, nowMs := c.state, c.clock.ms(now)
 	g, maxBacklogMs := s.genesis, MaxBacklogMs(s.genesis, s.chain)
 	if c.finality.release < genesis.Release2 || nowMs-g.SealMs(s.chain, s.final+1) <= maxBacklogMs {
 		return g.BlockAt(s.chain, nowMs)
@@ -38,7 +38,7 @@ func (c *Chain) lastToSeal(now time.Time) promise.BlockNumber {
 	lastUsed := c.lastUsedBlock()
 	limit := lastUsed + promise.BlockNumber(maxBacklogMs/g.Slot(s.chain)) + 1
 	from := max(lastUsed, s.closed) + 1
-	overdueMs := nowMs - g.SealMs(s.chain, from)
+	overdueMs := c.clock.msBySettlementsWord(now) - g.SealMs(s.chain, from) // The record adopts no longer gap.
 	// The sequencers may see the block before the gap become final first, and then close this much of what follows it.
 	closableMs := int64(protocol.LastPromisable(g, s.chain, from)-from) * g.Slot(s.chain)
 	lengthMs := (overdueMs - closableMs) / genesis.GapUnitMs * genesis.GapUnitMs
@@ -49,6 +49,12 @@ func (c *Chain) lastToSeal(now time.Time) promise.BlockNumber {
 		s.noteDelay(from, s.Rules().DelayMs(from)+uint64(lengthMs))
 	}
 	return min(s.genesis.BlockAt(s.chain, nowMs), limit)
+}
+
+// hasUnrecordedGap reports whether the chain follows a gap that the sequencers cannot know yet. They would promise blocks for
+// times at which the chain does not seal them.
+func (s *State) hasUnrecordedGap() bool {
+	return s.Rules().DelayMs(math.MaxUint64) > s.parameters().DelayMs(math.MaxUint64)
 }
 
 // lastUsedBlock returns the last block that may have been promised, or closed to promises. No gap may delay it.

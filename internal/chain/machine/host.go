@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/chain/engine"
@@ -48,6 +49,13 @@ func (c *Chain) Describe(now time.Time) (isFit bool, fields map[string]any) {
 	}
 	if c.sources.source != nil {
 		fields["source"] = c.sources.source.name
+	}
+	if wrong := c.clock.hostError(); wrong != 0 {
+		fields["problem"] = fmt.Sprintf("its host's clock is off by %v, so it keeps the other nodes' time; set that clock", wrong.Round(time.Second))
+	}
+	if c.state.hasUnrecordedGap() {
+		fields["problem"] = "it has left a gap in its slots that the record lacks, and gets no promises until a block after that is final"
+		return false, fields
 	}
 	if err := c.engine.Err(); err != nil {
 		fields["problem"] = err.Error()

@@ -3,7 +3,6 @@ package machine
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -55,14 +54,14 @@ func (s *State) booked(next []promise.Payout) []promise.Payout {
 
 // withFormerTimes gives the overdue payouts their times back, unless those have yet to come. A node that catches up would
 // otherwise credit a payout in a block from before it was made, and a successor dates it by that block.
-func withFormerTimes(now time.Time, reported *protocol.DuePayments) *protocol.DuePayments {
+func withFormerTimes(nowMs int64, reported *protocol.DuePayments) *protocol.DuePayments {
 	if reported == nil || !slices.ContainsFunc(reported.Payouts, func(p protocol.DuePayout) bool { return p.FormerDueMs > 0 }) {
 		return reported
 	}
 	due := *reported
 	due.Payouts = slices.Clone(due.Payouts)
 	for i := range due.Payouts {
-		if p := &due.Payouts[i]; p.FormerDueMs <= uint64(now.UnixMilli()) {
+		if p := &due.Payouts[i]; p.FormerDueMs <= uint64(nowMs) {
 			p.DueMs = max(p.DueMs, p.FormerDueMs)
 		}
 	}

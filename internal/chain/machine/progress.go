@@ -22,6 +22,8 @@ type Progress struct {
 	IsSealing bool // Chain.Ready
 	Genesis   *genesis.Genesis
 	Index     int // the chain's, in genesis
+	// ClockError is how far the host's clock is ahead of the time that the chain follows.
+	ClockError time.Duration
 }
 
 // IsHeldUp reports whether a sealed block has waited for settlement for a whole slot.
@@ -32,7 +34,7 @@ func (c *Chain) Progress() Progress {
 	s := c.state
 	return Progress{
 		c.Counts, s.Cursor(), s.durable, c.finality.offered, s.shown, s.final, c.finality.provenAt, c.answersReads(),
-		c.Ready(), s.genesis, s.chain,
+		c.Ready(), s.genesis, s.chain, c.clock.hostError(),
 	}
 }
 
@@ -42,5 +44,5 @@ func (p *Progress) FinalityWait(now time.Time) int64 {
 	if p.Sealed <= p.Final {
 		return 0
 	}
-	return max(0, now.UnixMilli()-p.Genesis.SealMs(p.Index, p.Final+1)) / p.Genesis.SettlementBlockMs
+	return max(0, now.Add(-p.ClockError).UnixMilli()-p.Genesis.SealMs(p.Index, p.Final+1)) / p.Genesis.SettlementBlockMs
 }

@@ -90,7 +90,7 @@ func (c *Chain) sealEvidence(now time.Time) sealEvidence {
 	if c.twinHasMore() {
 		patience *= gracesForTwin
 	}
-	e.expired = min(pace.dueSince(patience-1), g.BlockAt(s.chain, now.UnixMilli()-int64(patience-finalityBlocks)*g.SettlementBlockMs))
+	e.expired = min(pace.dueSince(patience-1), g.BlockAt(s.chain, c.clock.ms(now)-int64(patience-finalityBlocks)*g.SettlementBlockMs))
 	if n := len(s.unsealed); n > 0 {
 		b := s.unsealed[n-1]
 		e.held, e.deadline, e.lastDeadline = b.Header.Number, b.deadline, b.lastDeadline
@@ -125,7 +125,7 @@ func (c *Chain) sealThrough(last promise.BlockNumber) {
 // lost. A majority of current sequencers can tell. So can any one, once its log has closed a block since that start.
 func (c *Chain) hasCaughtUp(now time.Time) bool {
 	s := c.state
-	blockAt := func(t time.Time) promise.BlockNumber { return s.genesis.BlockAt(s.chain, t.UnixMilli()) }
+	blockAt := func(t time.Time) promise.BlockNumber { return s.genesis.BlockAt(s.chain, c.clock.ms(t)) }
 	mayLackOverdueLegs := s.Cursor().Block <= blockAt(now) && c.isBehind()
 	hasClosedSinceStart := c.closedByLog > blockAt(c.catchUpStart.Add(protocol.MaxCutoff))
 	return !mayLackOverdueLegs && (hasClosedSinceStart || c.sources.isMajority((*replica).isCurrent))

@@ -208,7 +208,7 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *VerifiedLegs) {
 // takeLegs gives the state legs whose After its cursor has reached.
 func (c *Chain) takeLegs(now time.Time, legs *VerifiedLegs) {
 	s := c.state
-	if isTooFarAhead(legs.Legs, s.genesis.BlockAt(s.chain, now.UnixMilli())) {
+	if isTooFarAhead(legs.Legs, s.genesis.BlockAt(s.chain, c.clock.ms(now))) {
 		c.Counts.Rejected += uint64(len(legs.Txs))
 		return
 	}
@@ -326,7 +326,7 @@ func (c *Chain) sendPong(now time.Time, r *replica) {
 	c.departure.notePong(now, &ping.Ping)
 	c.net.Send(r.name, &protocol.Pong{
 		ID:        ping.ID,
-		ChainMs:   uint64(now.UnixMilli()),
+		ChainMs:   uint64(c.clock.ms(now)),
 		Held:      s.HeldAfter(ping.Final),
 		Sealed:    s.closed,
 		Saved:     c.describeSaved(now),

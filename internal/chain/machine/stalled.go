@@ -39,7 +39,8 @@ func (o *engineOutage) beganWithin(now time.Time, d time.Duration) bool {
 // isStalled returns Pong.Stalled. The requests that were on their way when geth stopped are still served.
 func (c *Chain) isStalled(now time.Time) bool {
 	lacksEngine := c.engine.Err() != nil && !c.departure.engine.beganWithin(now, farewellTime)
-	return lacksEngine || c.saving.waited(now) > maxSaveWait || c.keepers.lackSpace(c.keeperLagLimit())
+	lacksSchedule := c.clock.isInDoubt() || c.state.hasUnrecordedGap()
+	return lacksEngine || lacksSchedule || c.saving.waited(now) > maxSaveWait || c.keepers.lackSpace(c.keeperLagLimit())
 }
 
 // keeperLagLimit returns how many blocks a working member's report may be behind another's.

@@ -26,6 +26,8 @@ const (
 	resendFindsDamage     = 1943
 	unfitMembersRemain    = 1302
 	readsStayDown         = 1384
+	chainsClockSteps      = 4100
+	hostsClockSteps       = 4300
 )
 
 // pinned has a script for each bug that seeds have shown. Its faults are fixed, so no change of code reshuffles them.
@@ -47,6 +49,8 @@ var pinned = map[knownBug]script{
 	unfitMembersRemain:    {"a member is to leave beside two that a chain does not feed", (*world).addAndRemoveBesideUnfedMembers, true},
 	readsStayDown:         {"a gateway is asked for more reads than it can relay", (*world).floodReads, true},
 	coldGatewayCollapses:  {"such a flood finds the gateway without connections", (*world).floodReadsWithoutConnections, true},
+	chainsClockSteps:      {"a chain's clock steps by up to a year", (*world).stepAChainsClock, true},
+	hostsClockSteps:       {"a host's clock steps by up to a year", (*world).stepAHostsClock, true},
 	slowAfterSettling:     {"all clocks go back", (*world).setClocksBack, true},
 }
 

@@ -141,3 +141,13 @@ func TestANetworkThatHasSettledServesWithinHalfASecond(t *testing.T) {
 func TestAWalletWithAStaleNonceIsServedWithinHalfASecond(t *testing.T) {
 	knownbug.Expect(t, 1601, playPinned(t, slowNonceCheck))
 }
+
+// Guarantees: G26, G29.
+func TestAStepOfAChainsClockDisturbsNobody(t *testing.T) {
+	passPinned(t, chainsClockSteps, 4, clockSteps)
+}
+
+// Guarantees: G29.
+func TestServiceIsNormalSoonAfterAHostsClockWasFarWrong(t *testing.T) {
+	passPinned(t, hostsClockSteps, 6, clockSteps)
+}
