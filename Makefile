@@ -48,13 +48,14 @@ soak: build
 	mkdir -p run && dir=$$(mktemp -d run/soak-XXXXXX) && \
 		bin/keelhaul bench --workload workloads/soak.json --seed $$(date +%s) --dir $$dir --report $$dir.json
 
-# make test runs three stages of lanes, and then prints the tests' times and all failures. The first two take every core,
-# and together could take all memory. The third keeps real time, and leaves cores to spare. The lanes of a stage run side by
+# make test runs four stages of lanes, and then prints the tests' times, all failures and all skips. The first two take every core,
+# and together could take all memory. The others keep real time, and the networks count on all cores. The lanes of a stage run side by
 # side, unless the machine has fewer than eight cores. `make test LANES=units` runs only one. See journal/ci.md.
 STAGE_1 = build cores cores-race lint
 STAGE_2 = whole
-STAGE_3 = networks overload units gateway engine
-LANES = $(STAGE_1) $(STAGE_2) $(STAGE_3)
+STAGE_3 = units gateway engine
+STAGE_4 = networks overload
+LANES = $(STAGE_1) $(STAGE_2) $(STAGE_3) $(STAGE_4)
 RESULTS = run/test
 # The directory is a goal so that a stage without lanes does nothing.
 RUN_LANES = $(MAKE) --no-print-directory $(if $(filter 1 2 3 4 5 6 7,$(CORES)),-j1,-j) --silent $(RESULTS)
@@ -65,6 +66,7 @@ test: browser promtool nginx tinyproxy node_modules/.package-lock.json
 	@+$(RUN_LANES) $(addprefix run-lane-,$(filter $(LANES),$(STAGE_1)))
 	@+$(RUN_LANES) $(addprefix run-lane-,$(filter $(LANES),$(STAGE_2)))
 	@+$(RUN_LANES) $(addprefix run-lane-,$(filter $(LANES),$(STAGE_3)))
+	@+$(RUN_LANES) $(addprefix run-lane-,$(filter $(LANES),$(STAGE_4)))
 	@go run ./internal/testing/lanes $(LANES:%=$(RESULTS)/%)
 
 # A lane's output goes to its .log too, and its tests' events to its .json. It makes a file .ok if it passes.
@@ -83,6 +85,7 @@ lane-build: geth
 	go -C engine list -export -test -race ./... >/dev/null
 	go list -export -test -race ./... >/dev/null
 	go list -export -test ./e2e ./internal/gateway ./cmd/keelhaul >/dev/null
+	go test ./e2e/harness -count=1 -timeout $(TIMEOUT) -run TestTheEarlierReleasesCanBeBuilt
 
 lane-whole:
 	$(GO_TEST) -race $$(go list ./$(SIMULATION)/... | grep '/$(SIMULATION)/')
@@ -109,7 +112,7 @@ lane-overload:
 FEW_CORES = GOMAXPROCS=$(shell echo $$(( $(CORES) < 8 ? $(CORES) : 8 )))
 SLOWEST_UNITS = sequencer recovery gateway settlement sequencer/admission record/rules platform/config platform/disk
 lane-units:
-	$(FEW_CORES) $(GO_TEST) -race -p $$(( ($(CORES) + 6) / 7 )) $(wildcard $(SLOWEST_UNITS:%=./internal/%)) \
+	$(FEW_CORES) $(GO_TEST) -race -p $$(( ($(CORES) + 2) / 3 )) $(wildcard $(SLOWEST_UNITS:%=./internal/%)) \
 		$$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)|/$(MODEL)')
 
 lane-engine:

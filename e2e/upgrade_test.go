@@ -17,16 +17,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
-// firstFormats is the commit whose disks every later release must open: book 5, record 3, settlement log 3 and chain
-// disk 1.
-const firstFormats = "818bb0a"
-
 // TestANetworkOfTheFirstFormatsOpensWithNothingMissing crashes a network of that commit under load, and starts this
 // version on its disks. The load and its audit are that commit's too, and run on across the restart. Nothing
 // new is admitted until the upgrade is finished.
 func TestANetworkOfTheFirstFormatsOpensWithNothingMissing(t *testing.T) {
 	t.Parallel()
-	old := startOldNetwork(t, firstFormats)
+	old := startOldNetwork(t, harness.FirstFormats)
 	s, g, dir := old.loadedNetwork, old.gateway, old.dir
 	runOld := func(args ...string) {
 		output, err := command(t, append([]string{old.binary}, args...)...).CombinedOutput()

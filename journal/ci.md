@@ -1,6 +1,6 @@
 # A CI of twelve minutes
 
-`make test` runs lanes in three stages, and each real network waits for the cores that it names. No seed, limit or workload
+`make test` runs lanes in stages, and each real network waits for the cores that it names. No seed, limit or workload
 changed. The lists that every change used to edit are generated.
 
 ## The problem
@@ -85,3 +85,9 @@ no total, one line for each entry, and lies between two marks that the generator
 merge would need no command, but would keep both versions of a changed line.
 
 Of the 15 bugs that were filed as limits, five had no full proof, and became known issues again: 1372, 1503, 1505, 1509 and 1850.
+
+## The networks have the machine to themselves
+
+The networks count on all cores, but the unit tests, the engine's and the gateway's model of overload ran beside them, uncounted, and so did the first build of each earlier
+release. Those lanes now have the stage before, with one package for every three cores, and the first stage builds the earlier releases. Taking eight cores from the networks
+would instead have cost two of six networks for the whole stage, or about five minutes by the sums. The report now ends with every test and check that was skipped, and why.

@@ -12,8 +12,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/gethtest"
 )
 
-// ReleaseBefore is the commit of the release before this one.
-const ReleaseBefore = "f030f396"
+const (
+	// ReleaseBefore is the commit of the release before this one.
+	ReleaseBefore = "f030f396"
+	// FirstFormats is the commit whose disks every later release must open: book 5, record 3, settlement log 3 and chain disk 1.
+	FirstFormats = "818bb0a"
+)
 
 // Command prepares a program that gets SIGTERM when its test ends, and SIGKILL if the test process dies.
 func Command(t *testing.T, argv ...string) *exec.Cmd {

@@ -1,4 +1,5 @@
-// Command lanes ends `make test`. It prints the time of every test, the output of each lane that failed, and the totals.
+// Command lanes ends `make test`. It prints the time of every test, the output of each lane that failed, all that was
+// skipped, and the totals.
 //
 // Each argument is the path of a lane's files without their endings: .log has its output, .json has the events of its
 // tests, if it runs any, and .ok exists if it passed.
@@ -33,8 +34,8 @@ func main() {
 
 // An event is a line of the output of go test -json.
 type event struct {
-	Action, Package, Test, Key, Value string
-	Elapsed                           float64
+	Action, Package, Test, Key, Value, Output string
+	Elapsed                                   float64
 }
 
 // A test is a top-level test, with its subtests.
@@ -46,6 +47,9 @@ type test struct {
 	took time.Duration
 	// waited is how long its networks waited for cores, which e2e/harness tells.
 	waited time.Duration
+	// skips names the test or its subtests that were skipped, each with its reason. lastWords has the last line that each logged.
+	skips     []string
+	lastWords map[string]string
 }
 
 func (t *test) ran() time.Duration { return max(0, t.took-t.waited) }
@@ -53,7 +57,7 @@ func (t *test) ran() time.Duration { return max(0, t.took-t.waited) }
 // report prints the results of the lanes, and returns whether all have passed.
 func report(out io.Writer, lanes []string) (passed bool, err error) {
 	var all []*test
-	var failures bytes.Buffer
+	var failures, skips bytes.Buffer
 	counts := map[string]int{}
 	for _, lane := range lanes {
 		tests, err := readTests(lane)
@@ -61,12 +65,17 @@ func report(out io.Writer, lanes []string) (passed bool, err error) {
 			return false, err
 		}
 		all = append(all, tests...)
-		if _, err := os.Stat(lane + ".ok"); err == nil {
-			continue
-		}
 		log, err := os.ReadFile(lane + ".log")
 		if err != nil {
 			return false, err
+		}
+		for line := range bytes.Lines(log) {
+			if bytes.HasPrefix(line, []byte("SKIPPED: ")) { // A check that is no test says so itself.
+				skips.Write(line)
+			}
+		}
+		if _, err := os.Stat(lane + ".ok"); err == nil {
+			continue
 		}
 		fmt.Fprintf(&failures, "\n=== The lane %s failed:\n%s\n", filepath.Base(lane), log)
 		if !slices.ContainsFunc(tests, func(t *test) bool { return t.outcome == "fail" }) {
@@ -83,8 +92,11 @@ func report(out io.Writer, lanes []string) (passed bool, err error) {
 		if t.outcome == "fail" {
 			fmt.Fprintf(&failures, "FAILED: %s, in the lane %s\n", t.name, t.lane)
 		}
+		for _, skip := range t.skips {
+			fmt.Fprintf(&skips, "SKIPPED: %s\n", skip)
+		}
 	}
-	fmt.Fprintf(out, "%s\n%d passed, %d failed, %d skipped\n", &failures, counts["pass"], counts["fail"], counts["skip"])
+	fmt.Fprintf(out, "%s\n%s%d passed, %d failed, %d skipped\n", &failures, &skips, counts["pass"], counts["fail"], counts["skip"])
 	return counts["fail"] == 0, nil
 }
 
@@ -104,7 +116,7 @@ func readTests(lane string) (tests []*test, err error) {
 		topLevel, _, isSubtest := strings.Cut(e.Test, "/")
 		name := strings.TrimPrefix(e.Package, module) + " " + topLevel
 		if byName[name] == nil {
-			byName[name] = &test{lane: filepath.Base(lane), name: name, outcome: "fail"}
+			byName[name] = &test{lane: filepath.Base(lane), name: name, outcome: "fail", lastWords: map[string]string{}}
 			tests = append(tests, byName[name])
 		}
 		byName[name].note(e, isSubtest)
@@ -114,6 +126,12 @@ func readTests(lane string) (tests []*test, err error) {
 
 func (t *test) note(e event, isSubtest bool) {
 	t.took = max(t.took, time.Duration(e.Elapsed*float64(time.Second)))
+	if words := strings.TrimSpace(e.Output); words != "" && !strings.HasPrefix(words, "--- ") {
+		t.lastWords[e.Test] = words
+	}
+	if e.Action == "skip" {
+		t.skips = append(t.skips, fmt.Sprintf("%s %s: %s", strings.TrimPrefix(e.Package, module), e.Test, t.lastWords[e.Test]))
+	}
 	switch {
 	case e.Action == "attr" && e.Key == "waited":
 		waited, _ := time.ParseDuration(e.Value) // A wait that cannot be read counts as none.
