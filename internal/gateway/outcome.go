@@ -67,41 +67,76 @@ func (r *outcomeReader) replyTo(ended *forwarder.Result[*replyTarget]) (any, err
 // finish answers a request for a promise that the Forwarder has ended. Every refusal of such a request passes through
 // here, whichever method took it.
 func (g *gateway) finish(target *replyTarget, o *protocol.Outcome, result any, err error) {
-	if err != nil {
+	switch {
+	case err != nil:
 		refused := &resolver.Refusal{
 			Request: target.request, Err: err, IsPayment: target.isPayment,
 			Nonces: o.Nonces, Leg: int(o.Leg), MayHaveBroken: o.MayHaveBroken, OverriddenAtMs: o.OverriddenAtMs,
 			NeverPromised: o.NeverPromised,
 		}
 		if refused.NeedsCheck() {
-			go g.finishOnceChecked(target, refused)
+			go g.finishOnceChecked(target, func(ctx context.Context) (any, error) { return g.checkRefusal(ctx, target, refused) })
 			return
 		}
+	case target.request.AwaitsDelivery && g.wallets.Resolver.MayHaveMissed(promiseIn(result)):
+		go g.finishOnceChecked(target, func(ctx context.Context) (any, error) { return g.checkDelivered(ctx, result) })
+		return
 	}
 	g.metrics.count(err)
 	target.reply(result, err)
 }
 
-func (g *gateway) finishOnceChecked(target *replyTarget, refused *resolver.Refusal) {
+// promiseIn returns the promise of a result that outcomeReader.read has given to a request for one.
+func promiseIn(result any) *promise.Promise {
+	if call, isCall := result.(*reusedCall); isCall {
+		return &call.receipt.Promise
+	}
+	return &result.(*promise.Receipt).Promise
+}
+
+// finishOnceChecked answers a request with what check finds out from other nodes.
+func (g *gateway) finishOnceChecked(target *replyTarget, check func(context.Context) (any, error)) {
+	// The call's own task may be serving the other calls of its batch. A client that has closed only its sending side
+	// still waits for the answer.
+	task := ratelimit.Of(target.ctx).NewTask()
+	ctx, cancel := context.WithCancel(fairqueue.With(context.WithoutCancel(target.ctx), task))
+	defer cancel()
+	defer context.AfterFunc(ratelimit.Of(ctx).Connection(), cancel)()
+	result, err := check(ctx)
+	task.End()
+	g.metrics.count(err)
+	target.reply(result, err)
+}
+
+// checkRefusal returns the true answer to a request whose refusal may hide that it was carried out before.
+func (g *gateway) checkRefusal(ctx context.Context, target *replyTarget, refused *resolver.Refusal) (any, error) {
 	timeout := statusTimeout
 	// A wallet asks no other gateway, and does not ask again. And no other gateway would learn a nonce sooner.
 	if target.isPayment || refused.Nonces == protocol.NoncesUnsettled && errors.Is(refused.Err, refusal.NonceTooLow) {
 		timeout = max(timeout, forwarder.UnknownAfter-time.Since(target.decoded))
 	}
-	// The call's own task may be serving the other calls of its batch. A client that has closed only its sending side
-	// still waits for the answer.
-	task := ratelimit.Of(target.ctx).NewTask()
-	ctx, cancel := context.WithTimeout(fairqueue.With(context.WithoutCancel(target.ctx), task), timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	defer context.AfterFunc(ratelimit.Of(ctx).Connection(), cancel)()
-	var result any
 	earlier, err := g.wallets.Resolver.Check(ctx, refused)
-	if earlier != nil {
-		result, err = g.answerWith(ctx, earlier)
+	switch {
+	case earlier == nil:
+		return nil, err
+	case target.request.AwaitsDelivery:
+		return nil, errHasBroken(earlier)
 	}
-	task.End()
-	g.metrics.count(err)
-	target.reply(result, err)
+	return g.answerWith(ctx, earlier)
+}
+
+// checkDelivered returns a receipt for a client that waits for the delivery, if the chains bear that out.
+func (g *gateway) checkDelivered(ctx context.Context, receipt any) (any, error) {
+	if err := g.wallets.Resolver.CheckDelivered(ctx, promiseIn(receipt)); err != nil {
+		return nil, err
+	}
+	return receipt, nil
+}
+
+func errHasBroken(earlier *resolver.Search) error {
+	return refusal.PromiseBroken.Because("the request was admitted as promise %d", earlier.Promise.Sequence)
 }
 
 // answerWith returns the answer to a request whose only trace is an old promise, of which no leg has landed.
@@ -109,7 +144,7 @@ func (g *gateway) answerWith(ctx context.Context, earlier *resolver.Search) (any
 	if receipt := g.history.receiptOf(ctx, earlier); receipt != nil {
 		return receipt, nil
 	}
-	return nil, refusal.PromiseBroken.Because("the request was admitted as promise %d", earlier.Promise.Sequence)
+	return nil, errHasBroken(earlier)
 }
 
 // read returns the result or the error with which to answer a request of the given kind. call may be nil.

@@ -47,7 +47,7 @@ export type NodeReason =
   // If a higher price would be admitted, the error has data.chainId and data.minGasPrice.
   | 'account_limit'
   // The transaction missed its promised block, and has no newer promise. keelhaul_promise gives it only in place of
-  // expired.
+  // expired, or of a delivery, if every leg has missed.
   | 'promise_broken'
   // expiresAtMs has passed, or the cut-off of a block that blocks names as max. This is final.
   | 'expired'

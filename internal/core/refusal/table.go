@@ -179,7 +179,7 @@ var reasons = [Count]struct {
 	PromiseBroken: {
 		"promise_broken", WrongState,
 		"the transaction missed its promised block, and will not land unless it is sent again; the penalty is paid",
-		"The transaction missed its promised block, and has no newer promise. `keelhaul_promise` gives it only in place of `expired`.",
+		"The transaction missed its promised block, and has no newer promise. `keelhaul_promise` gives it only in place of `expired`, or of a delivery, if every leg has missed.",
 	},
 	Expired: {
 		"expired", WrongState,

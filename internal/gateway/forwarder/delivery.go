@@ -66,7 +66,8 @@ func (f *Forwarder[T]) finishOnceDelivered(r request[T], outcome protocol.Outcom
 }
 
 // hold puts a receipt into the queue of the first chain that lacks one of its legs, and reports false if there is none. After
-// its deadline nothing can change its verdict, so it is then held no longer.
+// its deadline nothing can change its verdict, so it is then held no longer. A chain may also have sealed a block without the
+// leg. So the caller must ask the chain about a leg whose block is due.
 func (f *Forwarder[T]) hold(held *heldReceipt[T]) bool {
 	d := &f.deliveries
 	if d.epoch != f.epoch {

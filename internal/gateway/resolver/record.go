@@ -203,16 +203,23 @@ func (r *Resolver) mayHaveLostPromises() bool {
 
 // JudgedFate returns what an oracle's verdict proves of a promise with one leg. It is Unknown if no oracle answers.
 func (r *Resolver) JudgedFate(ctx context.Context, p *promise.Promise) Fate {
-	var verdict struct {
-		Status          string
-		SettlementBlock hexutil.Uint64
-	}
-	if r.askOracles(ctx, &verdict, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash()) != nil {
-		return Unknown
-	}
+	verdict := r.verdictOf(ctx, p)
 	s := Search{Promise: p, Status: verdict.Status}
 	if verdict.Status == Broken {
 		s.answer.Missed, s.answer.JudgedAt = 1, verdict.SettlementBlock
 	}
 	return s.recordedFate(0)
+}
+
+type verdict struct {
+	Status          string
+	SettlementBlock hexutil.Uint64
+}
+
+// verdictOf returns an oracle's verdict, or one without a status if no oracle answers.
+func (r *Resolver) verdictOf(ctx context.Context, p *promise.Promise) (v verdict) {
+	if r.askOracles(ctx, &v, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash()) != nil {
+		return verdict{}
+	}
+	return v
 }

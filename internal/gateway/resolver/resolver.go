@@ -12,7 +12,7 @@
 // One source's yes is enough, so it asks another when one is away.
 //
 // chain.go and record.go read the sources, and legs.go joins their answers about one transaction. refusal.go checks every
-// refusal of a request.
+// refusal of a request, and delivered.go a receipt that is to come as delivered.
 package resolver
 
 import (
