@@ -1,13 +1,16 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"os"
 
 	"golang.org/x/term"
 
 	"github.com/keelhaul/keelhaul/internal/ops/pack"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/registry"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
@@ -16,7 +19,7 @@ type packCmd struct {
 	Host string `arg:"" help:"The host's name or IP address, as network.toml spells it."`
 }
 
-func (c *packCmd) Run() error {
+func (c *packCmd) Run(ctx context.Context) error {
 	if term.IsTerminal(int(os.Stdout.Fd())) {
 		return errors.New("the tar file holds secret keys, and goes to standard output; send it to a file or to ssh")
 	}
@@ -32,7 +35,7 @@ func (c *packCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	engines, err := enginesOf(network, shipment.Nodes)
+	engines, err := enginesOf(ctx, network, shipment.Nodes)
 	if err != nil {
 		return err
 	}
@@ -40,12 +43,17 @@ func (c *packCmd) Run() error {
 }
 
 // enginesOf returns the geths that some nodes need.
-func enginesOf(network *config.Network, names []string) (engines []pack.Engine, err error) {
+func enginesOf(ctx context.Context, network *config.Network, names []string) (engines []pack.Engine, err error) {
 	if err := network.LoadChains(); err != nil {
 		return nil, err
 	}
 	for _, name := range names {
 		node, _ := network.Node(name)
+		if isUnknown := func() bool { return network.Current().ChainOfNode(name) < 0 }; node.Role == config.ChainRole && isUnknown() {
+			if err := registry.Fetch(ctx, network); err != nil || isUnknown() {
+				return nil, errors.Join(fmt.Errorf("neither %s nor settlement says whether %s needs an engine", config.ChainsFile, name), err)
+			}
+		}
 		if devnet.HasEngine(network.Current(), node) {
 			engine := engineOnHost(node)
 			if engine.Program, err = findGeth(); err != nil {

@@ -167,7 +167,7 @@ func (c *recoverApplyCmd) Run(ctx context.Context) error {
 		fmt.Printf("\nDone. What was replaced is kept as *.before-recovery-N. Start with: keelhaul up --dir %s\n", root)
 	default:
 		fmt.Printf("\nDone. Ship %s to every host. Move each old data directory aside that has a new one in %s,\n"+
-			"and put that in its place. For a successor, move all others aside too. Then start the nodes.\n",
+			"and put that in its place. For a successor, move all others aside too, except the engines'. Then start the nodes.\n",
 			devnet.ConfigDir(root), devnet.DataDir(root, ""))
 	}
 	return nil
@@ -189,22 +189,32 @@ func (c *recoverApplyCmd) apply(ctx context.Context, root string) error {
 	if err != nil {
 		return err
 	}
+	if err := checkUnlocked(plan.EngineLocks()); err != nil {
+		return err
+	}
 	return plan.Apply(ctx, root)
 }
 
 // checkStopped fails if a node runs that could still add to the network's history.
 func checkStopped(ctx context.Context, survey *recovery.Survey) error {
-	for _, dir := range survey.DataDirs {
-		lock, err := disk.TryLockDir(dir)
-		if errors.Is(err, disk.ErrLocked) {
-			return fmt.Errorf("%s is in use; stop all nodes first", dir)
-		} else if err == nil {
-			lock.Close()
-		}
+	if err := checkUnlocked(survey.DataDirs); err != nil {
+		return err
 	}
 	for _, node := range monitor.New(survey.Network, 2*time.Second).Poll(ctx).Nodes {
 		if node.State != monitor.Down && node.Role.HasPeerPort() {
 			return fmt.Errorf("%s is running; stop all nodes, and only then collect their directories", node.Name)
+		}
+	}
+	return nil
+}
+
+func checkUnlocked(paths []string) error {
+	for _, path := range paths {
+		lock, err := disk.TryLockDir(path)
+		if errors.Is(err, disk.ErrLocked) {
+			return fmt.Errorf("%s is in use; stop all nodes and engines first", path)
+		} else if err == nil {
+			lock.Close()
 		}
 	}
 	return nil

@@ -108,6 +108,7 @@ func (l *life) live(steps []step) {
 		step.take()
 		l.trade()
 		l.audit()
+		harness.CheckInventory(l.t, l.Dir, l.backup)
 	}
 	l.Stop(l.Running()...)
 }

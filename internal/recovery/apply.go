@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/inventory"
 	"github.com/keelhaul/keelhaul/internal/platform/manifest"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
@@ -56,13 +57,16 @@ func (p *Plan) Apply(ctx context.Context, root string) error {
 var ErrHoldsNetwork = errors.New("it already holds a network")
 
 // stageData writes the directories of the members and the chains. A successor replaces all directories at once,
-// because no old one is of use to it.
+// because no old one can serve it as it is.
 func (p *Plan) stageData(ctx context.Context, in *installation) error {
 	dirOf := func(node config.Node) string { return in.stage(filepath.Join(dataDir, node.Name)) }
 	nodes := p.next.Of(config.Settlement)
 	if p.Outcome == Successor {
 		all := in.stage(dataDir)
 		dirOf = func(node config.Node) string { return filepath.Join(all, node.Name) }
+		if err := p.writeEngines(all); err != nil {
+			return err
+		}
 		for _, node := range p.next.Of(config.Oracle) {
 			if slices.Contains(p.record.archiveOracles, node.Name) {
 				nodes = append(nodes, node)
@@ -71,7 +75,7 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 	}
 	for _, node := range p.next.Of(config.ChainRole) {
 		chain := p.rules().ChainOfNode(node.Name)
-		if !p.rules().Chains[chain].HasLeft() && (p.Outcome == Successor || (p.hasOwnDisk(chain) && slices.Contains(p.record.chainNodes, node.Name))) {
+		if !p.rules().Chains[chain].HasLeft() && (p.Outcome == Successor || (p.hasOwnDisk(chain) && len(p.record.nodeDirs[node.Name]) > 0)) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -94,6 +98,11 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 		}
 		if err == nil {
 			err = p.writePages(in.fsys, dir)
+		}
+		for _, old := range slices.Backward(p.record.nodeDirs[node.Name]) {
+			if err == nil {
+				err = carry(in.fsys, inventory.Of(string(node.Role)), old, dir)
+			}
 		}
 		if err == nil {
 			err = manifest.Of(p.next, node).Write(in.fsys, dir)
@@ -123,6 +132,9 @@ func (p *Plan) writeMember(fsys disk.FS, dir string) error {
 		}
 		return nil
 	})
+	if err == nil && p.Outcome == NewGroup {
+		err = verdictstore.MergeRoots(fsys, dir, end.Height, p.record.recordDirs())
+	}
 	for chain, c := range p.next.Genesis.Running {
 		if err == nil {
 			err = p.writeChain(fsys, chain, copies.Dir(dir, c.Name))
@@ -136,44 +148,63 @@ func (p *Plan) writeMember(fsys disk.FS, dir string) error {
 
 // stageConfig writes the configuration's new files, and if it is not changed in place, copies of the others.
 func (p *Plan) stageConfig(in *installation, isInPlace bool) (err error) {
-	files := map[string][]byte{}
+	old := p.record.Network
+	sources := map[string]string{} // of the files that are copied
 	if !isInPlace {
-		if err := readConfig(in.fsys, p.record.Network.Dir, files); err != nil {
+		if sources, err = p.record.configFiles(in.root); err != nil {
 			return err
 		}
-		delete(files, replacedTopology)
 	}
+	for chain, dir := range p.record.imports {
+		for _, name := range []string{copies.CheckpointFile, copies.StateFileName} {
+			if dir != old.ImportDir(chain) {
+				sources[filepath.Join(new(config.Network).ImportDir(chain), name)] = filepath.Join(dir, name)
+			}
+		}
+	}
+	files := map[string][]byte{}
 	maps.Copy(files, p.files)
-	if files[config.TopologyFile], err = p.next.TopologyText(p.record.Network); err != nil {
+	if files[config.TopologyFile], err = p.next.TopologyText(old); err != nil {
 		return err
 	}
+	if hadChains, _ := exists(in.fsys, filepath.Join(old.Dir, config.ChainsFile)); hadChains || p.next.Genesis.RegistryVersion > 0 {
+		files[config.ChainsFile] = config.ChainsText(p.next.Genesis)
+	}
 	// The genesis comes last, so a configuration that has the new one is complete.
-	names := slices.Sorted(maps.Keys(files))
+	names := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(files)), maps.Keys(sources)))))
 	if i := slices.Index(names, config.GenesisFile); i >= 0 {
 		names = append(slices.Delete(names, i, i+1), config.GenesisFile)
 	}
 	for _, name := range names {
-		if err := writeFile(in.fsys, in.stage(filepath.Join(configDir, name)), files[name]); err != nil {
+		path := in.stage(filepath.Join(configDir, name))
+		if content, isNew := files[name]; isNew {
+			err = writeFile(in.fsys, path, content)
+		} else {
+			err = copyFile(in.fsys, sources[name], path)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// readConfig adds the files of a configuration directory and its keys to files, by their relative paths.
-func readConfig(fsys disk.FS, dir string, files map[string][]byte) error {
-	for _, sub := range []string{".", keysDir} {
-		entries, err := fsys.ReadDir(filepath.Join(dir, sub))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		for _, entry := range entries {
-			if name := filepath.Join(sub, entry.Name()); !entry.IsDir() && !strings.HasSuffix(name, stagedSuffix) {
-				if files[name], err = readFile(fsys, filepath.Join(dir, name)); err != nil {
-					return err
-				}
-			}
-		}
+// configFiles returns the paths of the files that a new configuration takes from the old one, by their relative paths. The operator
+// may have put the sources there too, or the result.
+func (s *Survey) configFiles(result string) (paths map[string]string, err error) {
+	others := map[string]bool{realPath(result): true}
+	for _, dir := range slices.Concat(s.Dirs, s.Without, s.DataDirs) {
+		others[realPath(dir)] = true
 	}
-	return nil
+	paths = map[string]string{}
+	return paths, inventory.Walk(s.FS, s.Network.Dir, func(name string, isDir bool) error {
+		path := filepath.Join(s.Network.Dir, name)
+		if inventory.Configuration.Find(name).Fate == inventory.Remade || strings.HasSuffix(name, stagedSuffix) || (isDir && others[realPath(path)]) {
+			return fs.SkipDir
+		}
+		if !isDir {
+			paths[name] = path
+		}
+		return nil
+	})
 }

@@ -3,6 +3,7 @@ package recovery
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,7 +48,7 @@ type backup struct {
 }
 
 // Backup writes all that is final into the empty directory dir: the record, and each chain's accounts and retained
-// blocks. It needs the operator's certificate. It checks the result as a recovery would, and returns its last block.
+// blocks. It needs the operator's certificate. It plans a whole recovery from the result, and returns its last block.
 func Backup(ctx context.Context, network *config.Network, dir string) (head *verdictstore.Head, err error) {
 	peers, err := transport.New(network, config.OperatorName, slog.New(slog.DiscardHandler))
 	if err != nil {
@@ -118,7 +119,7 @@ func (b *backup) attempt(ctx context.Context) (head *verdictstore.Head, err erro
 	if err = errors.Join(err, b.record.Close()); err != nil {
 		return nil, err
 	}
-	return head, checkRestores(ctx, Sources{FS: disk.OS, Network: b.network, Dirs: []string{b.dir}}, head.Height)
+	return head, checkRestores(ctx, disk.OS, b.network, b.dir, head.Height)
 }
 
 // run copies the accounts first, so that none are of a later block than the record has.
@@ -145,6 +146,9 @@ func (b *backup) run(ctx context.Context) error {
 	}
 	if err == nil {
 		err = forEachChain(func(ctx context.Context, chain int) error { return b.copyBlocks(ctx, chain, b.finalOf(chain)) })
+	}
+	if err == nil {
+		err = errors.Join(b.copyImports(), b.record.FetchRoots(ctx, b.network))
 	}
 	return err
 }
@@ -239,24 +243,43 @@ func (b *backup) copyBlocks(ctx context.Context, chain int, final blockstore.ID)
 	return errors.Join(err, blocks.Close())
 }
 
-// checkRestores fails unless a recovery from the sources alone gets the record up to a height, and all its chains.
-func checkRestores(ctx context.Context, sources Sources, height uint64) error {
-	s, err := inspect(sources, new(config.Notes))
+// copyImports copies the states that chains have brought, as far as the configuration has them.
+func (b *backup) copyImports() error {
+	for _, c := range b.record.Head().Rules.Running {
+		from, to := b.network.ImportDir(c.Name), (&config.Network{Dir: b.dir}).ImportDir(c.Name)
+		if _, err := disk.OS.ReadDir(from); !c.HasBroughtState() || errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err := copyTree(disk.OS, from, to); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkRestores fails unless a backup alone has the record up to a height and all its chains, and gives a successor. Only the
+// certificates for new nodes are not tried, which need the operator's whole configuration.
+func checkRestores(ctx context.Context, fsys disk.FS, network *config.Network, dir string, height uint64) error {
+	alone := &config.Network{Dir: dir, Genesis: network.Genesis, Topology: network.Topology}
+	s, err := Inspect(Sources{FS: fsys, Network: alone, Dirs: []string{dir}})
 	if err != nil {
 		return err
 	}
 	defer s.Close()
 	s.published = height
-	p := new(Plan)
-	if p.record, err = s.merge(ctx); err != nil {
+	p, err := s.gather(ctx, Choices{Successor: true, Now: time.Now(), Random: rand.Reader})
+	if err == nil && p.chains == nil { // The record has a gap, and the chains may have some too.
+		err = p.salvageChains(ctx, true)
+	}
+	if err != nil {
 		return err
 	}
-	if err := s.openChains(p.rules()); err != nil {
-		return err
+	if len(p.Obstacles) > 0 {
+		return errors.New(strings.Join(p.Obstacles, "; "))
 	}
-	p.checkRecord()
-	if err := p.salvageChains(ctx, true); err != nil || len(p.Obstacles) == 0 {
-		return err
+	if names := p.stateless(); len(names) > 0 {
+		return fmt.Errorf("no member has the state of %s yet, and %s is missing or damaged; use the configuration with which the chain "+
+			"was added", names[0], network.ImportDir(names[0]))
 	}
-	return errors.New(strings.Join(p.Obstacles, "; "))
+	return p.planSuccessor(ctx)
 }

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -46,6 +45,11 @@ func (s *Survey) openChains(g *genesis.Genesis) (err error) {
 		}
 		return index >= 0
 	})
+	for index, c := range g.Running {
+		if c.HasBroughtState() {
+			err = errors.Join(err, s.openImport(g, index))
+		}
+	}
 	return err
 }
 
@@ -69,20 +73,16 @@ func (s *Survey) openChain(g *genesis.Genesis, index int, found chainDir) error 
 
 // readChainsFile adds to chainsSeen what the operator's configuration says of the chains that have a node in it.
 func (s *Survey) readChainsFile() {
-	path := filepath.Join(s.Network.Dir, config.ChainsFile)
-	var saved genesis.Registry
-	text, err := readFile(s.FS, path)
+	saved, err := s.Network.ReadChains(s.FS)
 	if err == nil {
-		err = json.Unmarshal(text, &saved)
+		err = s.Network.Genesis.With(saved).Validate()
 	}
-	if err == nil {
-		err = s.Network.Genesis.With(&saved).Validate()
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.note(path, "left out: %v", err)
+	if err != nil {
+		s.note(filepath.Join(s.Network.Dir, config.ChainsFile), "left out: %v", err)
+		return
 	}
 	for _, c := range saved.Chains {
-		if _, hasNode := s.Network.Node(c.Name); hasNode && err == nil {
+		if _, hasNode := s.Network.Node(c.Name); hasNode {
 			s.chainsSeen = append(s.chainsSeen, c)
 		}
 	}

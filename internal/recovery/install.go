@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -157,19 +158,5 @@ func readFile(fsys disk.FS, path string) ([]byte, error) {
 
 // writeFile durably writes a file without a checksum. Only its owner may read a key.
 func writeFile(fsys disk.FS, path string, content []byte) error {
-	dir := filepath.Dir(path)
-	if err := disk.MakeDir(fsys, dir); err != nil {
-		return err
-	}
-	f, err := fsys.OpenFile(path, os.O_WRONLY|os.O_CREATE)
-	if err != nil {
-		return err
-	}
-	if file, hasModes := f.(interface{ Chmod(fs.FileMode) error }); hasModes && filepath.Base(dir) == keysDir {
-		err = file.Chmod(0o600)
-	}
-	if err == nil {
-		_, err = f.WriteAt(content, 0)
-	}
-	return errors.Join(err, f.Truncate(int64(len(content))), f.Sync(), f.Close(), fsys.SyncDir(dir))
+	return fillFile(fsys, path, bytes.NewReader(content), false)
 }

@@ -74,6 +74,13 @@ func (s *Survey) stored(number uint64) (*record.Block, *record.BlockVerdicts) {
 	return nil, nil
 }
 
+func (s *Survey) recordDirs() (dirs []string) {
+	for _, c := range s.records {
+		dirs = append(dirs, c.Dir)
+	}
+	return dirs
+}
+
 // checkAgrees fails if a store has another block than the one that a source has.
 func (s *Survey) checkAgrees(source string, number uint64, hash common.Hash) error {
 	for _, c := range s.records {

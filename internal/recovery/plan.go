@@ -81,13 +81,39 @@ type Plan struct {
 	mayEndEarly, undoesFinality bool
 	terms                       []string // what a successor does for the users of this network
 
+	// engines has, by node, the directories that a successor's engines get copies of.
+	engines map[string]string
+
 	next     *config.Network
 	files    map[string][]byte // the files of next's configuration that are new, apart from network.toml
 	founding *settlement.Founding
 }
 
 // Plan works out how the network comes back. It writes nothing.
-func (s *Survey) Plan(ctx context.Context, choices Choices) (p *Plan, err error) {
+func (s *Survey) Plan(ctx context.Context, choices Choices) (*Plan, error) {
+	p, err := s.gather(ctx, choices)
+	if err != nil {
+		return nil, err
+	}
+	isRerun := choices.InPlace && s.isUnstarted()
+	if len(p.Obstacles) == 0 && isRerun && (!choices.Successor || p.record.state.Height == 0) {
+		return p, nil
+	}
+	p.checkEnd()
+	if len(p.Obstacles) == 0 && !choices.Successor {
+		err = p.planNewGroup(ctx)
+	} else if err = p.planSuccessor(ctx); err == nil {
+		err = p.addMissingNodes()
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.noteLostImports()
+	return p, p.next.Topology.Validate(p.next.Genesis.Founding()) // A node does so when it starts.
+}
+
+// gather begins a plan with the record and the chains that the sources give, and with the obstacles that their gaps are.
+func (s *Survey) gather(ctx context.Context, choices Choices) (p *Plan, err error) {
 	if len(s.records) == 0 && len(s.archives) == 0 && len(s.chains) == 0 {
 		return nil, errors.New("found no data of this network; name its data directories, backups and archives")
 	}
@@ -115,24 +141,9 @@ func (s *Survey) Plan(ctx context.Context, choices Choices) (p *Plan, err error)
 	}
 	p.checkRecord()
 	if len(p.Obstacles) == 0 {
-		if err := p.salvageChains(ctx, true); err != nil {
-			return nil, err
-		}
+		err = p.salvageChains(ctx, true)
 	}
-	isRerun := choices.InPlace && s.isUnstarted()
-	if len(p.Obstacles) == 0 && isRerun && (!choices.Successor || p.record.state.Height == 0) {
-		return p, nil
-	}
-	p.checkEnd()
-	if len(p.Obstacles) > 0 || choices.Successor {
-		err = p.planSuccessor(ctx)
-	} else {
-		err = p.planNewGroup(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return p, p.next.Topology.Validate(p.next.Genesis.Founding()) // A node does so when it starts.
+	return p, err
 }
 
 func (p *Plan) obstacle(format string, args ...any) {

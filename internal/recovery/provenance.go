@@ -23,6 +23,7 @@ func (s *Survey) openForeign(dir string) error {
 	s.note(dir, "belongs to a predecessor, so only the inherited blocks of chains count")
 	generations := len(succession.Predecessors) - slices.IndexFunc(succession.Predecessors, isOwner)
 	if owner.Role != config.ChainRole {
+		s.listImports(dir)
 		return s.listCopies(dir, generations)
 	}
 	s.unopened = append(s.unopened, chainDir{dir, genesis.ChainNameOfNode(owner.Node), generations})

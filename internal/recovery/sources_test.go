@@ -215,12 +215,11 @@ func TestABackupIsCheckedAsARecoveryWouldUseIt(t *testing.T) {
 	w := newWorld(t, members...)
 	w.putRecord(height, "oracle")
 	w.putFerrow(height)
-	sources := Sources{FS: w.fs, Network: w.network(), Dirs: []string{w.root}}
-	w.must(checkRestores(t.Context(), sources, height))
+	w.must(checkRestores(t.Context(), w.fs, w.network(), w.root, height))
 	w.damage("oracle", height-1)
 	w.must(disk.RemoveTree(w.fs, w.path(dataDir, "ferrow")))
 	for _, lack := range []string{"damaged everywhere", "block 1 of ferrow"} {
-		if err := checkRestores(t.Context(), sources, height); err == nil || !strings.Contains(err.Error(), lack) {
+		if err := checkRestores(t.Context(), w.fs, w.network(), w.root, height); err == nil || !strings.Contains(err.Error(), lack) {
 			t.Errorf("got %v, want %q", err, lack)
 		}
 	}
@@ -232,7 +231,7 @@ func TestABackupNeedsNoNotes(t *testing.T) {
 	w.putFerrow(height)
 	w.must(writeFile(w.fs, w.path(configDir, config.NotesFile), []byte("{damaged")))
 	sources := Sources{FS: w.fs, Network: w.network(), Dirs: []string{w.path(dataDir)}}
-	w.must(checkRestores(t.Context(), sources, height))
+	w.must(checkRestores(t.Context(), w.fs, w.network(), w.path(dataDir), height))
 	if _, err := Inspect(sources); err == nil || strings.Contains(err.Error(), "--without") {
 		t.Errorf("a recovery gets %v", err)
 	}

@@ -40,6 +40,7 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 		}
 		remains.Chains = append(remains.Chains, history)
 	}
+	p.keepEngines()
 	inheritance, err := state.Bequeath(remains)
 	if err == nil {
 		err = p.checkHonored(inheritance)
@@ -55,9 +56,6 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 		return err
 	}
 	if err := p.makeGenesis(inheritance, signers); err != nil {
-		return err
-	}
-	if err := p.addMissingNodes(); err != nil {
 		return err
 	}
 	for _, d := range inheritance.Unannounced {

@@ -3,7 +3,8 @@
 //
 // A recovery has three steps. survey.go opens whatever has survived, and provenance.go finds out whose it is. plan.go
 // decides between a new settlement group and a successor, from the record that merge.go puts together; successor.go
-// makes a successor's genesis. apply.go writes the result, and install.go puts it in place.
+// makes a successor's genesis. apply.go writes the result, and install.go puts it in place. Package inventory says which
+// files are written anew, and which carry.go copies.
 //
 // Invariants:
 //   - Only Apply and Resume write, and they erase nothing but what an interrupted Apply has left.
@@ -56,17 +57,21 @@ type Survey struct {
 	// DataDirs lists the directories of this network's nodes that were found.
 	DataDirs []string
 
-	notes      *config.Notes
-	records    []*verdictstore.Copy
-	archives   []archive.File
-	logs       []memberLog
-	anchors    map[string]anchor.Point           // the highest of each member
-	stamps     map[string][]anchor.Stamp         // of all anchors of each member
-	chains     map[string][]*salvage.StoppedDisk // by the chain's name
-	chainNodes []string                          // the nodes of chains whose own directories were found
-	unopened   []chainDir
+	notes    *config.Notes
+	records  []*verdictstore.Copy
+	archives []archive.File
+	logs     []memberLog
+	anchors  map[string]anchor.Point           // the highest of each member
+	stamps   map[string][]anchor.Stamp         // of all anchors of each member
+	chains   map[string][]*salvage.StoppedDisk // by the chain's name
+	nodeDirs map[string][]string               // the data directories of each node
+	engines  []engineDir
+	unopened []chainDir
 	// archiveOracles names the oracles that prune nothing.
 	archiveOracles []string
+	// importRoots has the configurations and backups, and imports the directory of the state that each chain has brought.
+	importRoots []string
+	imports     map[string]string
 	// chainsSeen has the chains of every list that was found.
 	chainsSeen []genesis.Chain
 	pages      pagestore.Collection
@@ -99,25 +104,23 @@ func Inspect(sources Sources) (*Survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return inspect(sources, notes)
-}
-
-func inspect(sources Sources, notes *config.Notes) (*Survey, error) {
 	s := &Survey{
-		Sources: sources,
-		notes:   notes,
-		anchors: map[string]anchor.Point{},
-		stamps:  map[string][]anchor.Stamp{},
-		chains:  map[string][]*salvage.StoppedDisk{},
-		visited: map[string]bool{},
+		Sources:  sources,
+		notes:    notes,
+		anchors:  map[string]anchor.Point{},
+		stamps:   map[string][]anchor.Stamp{},
+		chains:   map[string][]*salvage.StoppedDisk{},
+		visited:  map[string]bool{},
+		nodeDirs: map[string][]string{},
+		imports:  map[string]string{},
 	}
+	s.listImports(sources.Network.Dir)
 	for _, dir := range sources.Without {
 		if _, err := s.FS.ReadDir(dir); err != nil {
 			return nil, err
 		}
 		s.visited[realPath(dir)] = true
 	}
-	var err error
 	for i := 0; i < len(sources.Dirs) && err == nil; i++ {
 		err = s.searchNamed(filepath.Clean(sources.Dirs[i]))
 	}
@@ -191,6 +194,12 @@ func (s *Survey) search(dir string, depth int) error {
 	if owner, isOwn := s.ownerOf(dir); isOwn {
 		return s.openDataDir(dir, owner)
 	}
+	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == config.TopologyFile }) {
+		s.listImports(dir)
+	}
+	if isEngine, err := s.listEngine(dir); isEngine || err != nil {
+		return err
+	}
 	if isKnown, _ := manifest.IsOfNetwork(s.FS, dir, s.Network.Genesis.Hash()); isKnown {
 		return s.openForeign(dir)
 	}
@@ -233,14 +242,13 @@ func (s *Survey) openDataDir(dir string, owner manifest.Manifest) error {
 	if owner.Format != manifest.Format {
 		return fmt.Errorf("%s was written by another release, in format %d", dir, owner.Format)
 	}
-	s.DataDirs = append(s.DataDirs, dir)
+	s.DataDirs, s.nodeDirs[owner.Node] = append(s.DataDirs, dir), append(s.nodeDirs[owner.Node], dir)
 	switch owner.Role {
 	case config.ChainRole:
 		name := genesis.ChainNameOfNode(owner.Node)
 		saved, err := store.SavedRegistry(s.FS, dir)
 		s.chainsSeen = append(s.chainsSeen, slices.DeleteFunc(saved.Chains, func(c genesis.Chain) bool { return c.Name != name })...)
 		s.unopened = append(s.unopened, chainDir{path: dir, chain: name})
-		s.chainNodes = append(s.chainNodes, owner.Node)
 		return errors.Join(err, s.readPages(dir))
 	case config.Oracle:
 		isArchive, err := verdictstore.IsKeptForGood(s.FS, dir)
@@ -249,6 +257,7 @@ func (s *Survey) openDataDir(dir string, owner manifest.Manifest) error {
 		}
 		return errors.Join(err, s.openRecord(dir, owner))
 	case backupRole:
+		s.listImports(dir)
 		return errors.Join(s.openRecord(dir, owner), s.listCopies(dir, 0))
 	case config.Settlement:
 		return errors.Join(s.openRecord(dir, owner), s.readLog(dir, owner), s.readPages(dir), s.listCopies(dir, 0))

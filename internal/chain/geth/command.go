@@ -19,6 +19,9 @@ import (
 // ProgramName is that of the engine's file.
 const ProgramName = "keelhaul-engine"
 
+// DirSuffix follows a node's name in the name of its engine, and of that engine's directory.
+const DirSuffix = ".engine"
+
 // ClientOf returns the client of the engine that Command starts with these arguments.
 func ClientOf(dir string, listen netip.AddrPort) Client {
 	return Client{URL: "http://" + listen.String(), JWTFile: filepath.Join(dir, engineapi.JWTFile)}

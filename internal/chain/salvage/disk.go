@@ -64,6 +64,20 @@ func OpenStopped(fsys disk.FS, g *genesis.Genesis, chain int, dir string) (*Stop
 	return d, nil
 }
 
+// OpenImport opens the state that a chain has brought, as a disk without blocks. The error wraps disk.ErrCorrupt unless that is
+// whole, and this chain's.
+func OpenImport(fsys disk.FS, g *genesis.Genesis, chain int, dir string) (*StoppedDisk, error) {
+	d, err := OpenStopped(fsys, g, chain, dir)
+	if err != nil {
+		return nil, err
+	}
+	first := protocol.GenesisHeader(g, chain)
+	if id := (blockstore.ID{Hash: first.Hash(g)}); d.checkpointPath == "" || d.Saved.Final.Hash(g) != id.Hash || d.state.Block() != id {
+		return nil, errors.Join(disk.ErrCorrupt, d.Close())
+	}
+	return d, nil
+}
+
 // Close releases the files.
 func (d *StoppedDisk) Close() error { return d.blocks.Close() }
 

@@ -36,7 +36,15 @@ func (r *Remains) writeEngineState(fsys disk.FS, dir string) error {
 	return r.engineState.Read(func(_ blockstore.ID, in *bufio.Reader) error { return written.Save(in, written.IsOlderThan) })
 }
 
-// isBrought reports whether a block is the one with which a chain has joined. Only the configuration has its accounts.
-func (s *Salvage) isBrought(number promise.BlockNumber) bool {
-	return number == 0 && s.Genesis.Chains[s.Chain].HasBroughtState()
+// EngineStart returns the block at which an engine without a directory would start.
+func (r *Remains) EngineStart() promise.BlockNumber {
+	if r.engineState == nil {
+		return 0
+	}
+	return r.engineState.Block().Number
+}
+
+// lacksAccounts reports whether a disk has no checkpoint, and the genesis cannot stand in for one.
+func (s *Salvage) lacksAccounts(d *StoppedDisk) bool {
+	return d.checkpointPath == "" && s.Genesis.Chains[s.Chain].HasBroughtState()
 }

@@ -24,7 +24,7 @@ type OpenLegs struct {
 
 // OpenLegs returns an EVM chain's open legs.
 func (r *Remains) OpenLegs() (open OpenLegs, err error) {
-	if !r.Genesis.Chains[r.Chain].IsEVM() {
+	if !r.Genesis.Chains[r.Chain].IsEVM() || r.lacksAccounts {
 		return open, nil
 	}
 	if open.records, err = r.unsealedRecords(); err == nil {

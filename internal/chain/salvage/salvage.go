@@ -54,6 +54,8 @@ type Remains struct {
 	proven promise.BlockNumber
 	// sealedHere has the log records of the blocks that only the salvage has sealed.
 	sealedHere map[blockstore.ID][][]byte
+	// lacksAccounts is true for a chain that has brought a state, if no disk has a checkpoint of it.
+	lacksAccounts bool
 	// engineState is the copy from which an EVM chain's engine can reach the head, or nil.
 	engineState *copies.StateFile
 }
@@ -64,14 +66,14 @@ type Remains struct {
 func (s Salvage) Run() (*Remains, error) {
 	empty := &StoppedDisk{Saved: machine.Checkpoint{Final: protocol.GenesisHeader(s.Genesis, s.Chain)}}
 	bases := slices.DeleteFunc(append(slices.Clone(s.Disks), empty), func(d *StoppedDisk) bool {
-		return !s.admits(s.idOf(&d.Saved.Final)) || !s.isCovered(&d.Saved.Final)
+		return !s.admits(s.idOf(&d.Saved.Final)) || !s.isCovered(&d.Saved.Final) || (d != empty && s.lacksAccounts(d))
 	})
 	// Of the checkpoints that lead equally far, the latest leaves the least to execute.
 	slices.SortStableFunc(bases, func(a, b *StoppedDisk) int { return cmp.Compare(b.Saved.Final.Number, a.Saved.Final.Number) })
 	for takesUnsealed := s.Limit == nil && !s.Genesis.Chains[s.Chain].IsEVM(); ; {
-		base, head := bases[0], s.furthest(s.idOf(&bases[0].Saved.Final))
+		base, head := bases[0], s.furthestFrom(bases[0])
 		for _, other := range bases[1:] {
-			if end := s.furthest(s.idOf(&other.Saved.Final)); end.Number > head.Number {
+			if end := s.furthestFrom(other); end.Number > head.Number {
 				base, head = other, end
 			}
 		}
@@ -81,7 +83,7 @@ func (s Salvage) Run() (*Remains, error) {
 			continue
 		}
 		r := &Remains{Salvage: s, state: state, proven: base.Saved.Final.Number, sealedHere: map[blockstore.ID][][]byte{}}
-		if err == nil {
+		if r.lacksAccounts = s.lacksAccounts(base); err == nil {
 			err = r.executeUpTo(head)
 		}
 		var missing promise.BlockNumber
@@ -119,11 +121,16 @@ func (s *Salvage) isCovered(h *protocol.Header) bool {
 	return s.Covers == nil || (isFinal && recorded == h.Payments) || s.Covers(h)
 }
 
+// furthestFrom returns the last block that can be executed from a disk's checkpoint.
+func (s *Salvage) furthestFrom(base *StoppedDisk) blockstore.ID {
+	if s.lacksAccounts(base) {
+		return s.idOf(&base.Saved.Final)
+	}
+	return s.furthest(s.idOf(&base.Saved.Final))
+}
+
 // furthest returns the end of the longest run of blocks, on any of the disks, that follows a block.
 func (s *Salvage) furthest(start blockstore.ID) blockstore.ID {
-	if s.isBrought(start.Number) {
-		return start
-	}
 	for level := []blockstore.ID{start}; ; {
 		var next []blockstore.ID
 		for _, parent := range level {
@@ -391,7 +398,7 @@ func (r *Remains) Write(fsys disk.FS, dir string, retainBytes int64) error {
 	if err := errors.Join(r.walk(1, blocks.Add), r.writeIndex(fsys, dir, blocks), blocks.Sync(), blocks.Close(), r.writeEngineState(fsys, dir)); err != nil {
 		return err
 	}
-	if r.isBrought(r.state.LastFinal()) {
+	if r.state.LastFinal() == 0 && r.Genesis.Chains[r.Chain].HasBroughtState() { // Its nodes take that from the configuration.
 		return nil
 	}
 	return disk.WriteFileOn(fsys, filepath.Join(dir, copies.CheckpointFile), r.state.FromHead().Checkpoint(0).Write)

@@ -6,8 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -61,6 +62,17 @@ func (n *Network) ChainsChanged() <-chan struct{} { return n.knownChains().outda
 // a chain of which no node's disk knows any more, and tells keelhaul pack which chains need a geth.
 const ChainsFile = "chains.json"
 
+// savedChains is the content of ChainsFile. Release 6 wrote no genesis hash.
+type savedChains struct {
+	Genesis common.Hash `json:"genesis,omitzero"`
+	genesis.Registry
+}
+
+// ChainsText returns the content of ChainsFile for the chains of g.
+func ChainsText(g *genesis.Genesis) []byte {
+	return append(must(json.MarshalIndent(savedChains{g.Hash(), *g.Registry()}, "", "  ")), '\n')
+}
+
 // SaveChains writes ChainsFile.
 func (n *Network) SaveChains() error {
 	lock, err := disk.LockDir(n.Dir)
@@ -68,21 +80,34 @@ func (n *Network) SaveChains() error {
 		return err
 	}
 	defer lock.Close()
-	text := must(json.MarshalIndent(n.Current().Registry(), "", "  "))
-	return replaceFile(filepath.Join(n.Dir, ChainsFile), append(text, '\n'), 0o644)
+	return replaceFile(filepath.Join(n.Dir, ChainsFile), ChainsText(n.Current()), 0o644)
 }
 
-// LoadChains adds to Current what ChainsFile says, if there is one.
-func (n *Network) LoadChains() error {
+// ReadChains returns the list in ChainsFile. That is empty if there is no file, or only a predecessor's, whose version would
+// outrank every list of this network.
+func (n *Network) ReadChains(fsys disk.FS) (*genesis.Registry, error) {
 	path := filepath.Join(n.Dir, ChainsFile)
-	text, err := os.ReadFile(path)
+	text, err := readSmallFile(fsys, path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return new(genesis.Registry), nil
 	}
-	var saved genesis.Registry
+	var saved savedChains
 	if err = cmp.Or(err, json.Unmarshal(text, &saved)); err != nil {
-		return fmt.Errorf("read %s: %w", path, err)
+		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
-	n.LearnChains(&saved)
-	return nil
+	isOwn := saved.Genesis == n.Genesis.Hash()
+	if saved.Genesis == (common.Hash{}) { // Only the addition of a chain wrote the file, and a successor begins with all earlier ones.
+		isOwn = n.Genesis.Succession == nil || len(saved.Chains) > len(n.Genesis.Founding().Chains)
+	}
+	if !isOwn {
+		return new(genesis.Registry), nil
+	}
+	return &saved.Registry, nil
+}
+
+// LoadChains adds to Current what ChainsFile says.
+func (n *Network) LoadChains() error {
+	saved, err := n.ReadChains(disk.OS)
+	n.LearnChains(saved)
+	return err
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/inventory"
 )
 
 // shippedDir has a file for each node that has been shipped to this machine, with the host that network.toml then gave
@@ -47,9 +48,7 @@ func (n *Network) ShipmentFor(host string) (*Shipment, error) {
 	if len(s.Nodes) == 0 {
 		return nil, fmt.Errorf("no node of %s is on %q; spell the host as it does", filepath.Join(n.Dir, TopologyFile), host)
 	}
-	isPublic := func(name string) bool {
-		return slices.Contains([]string{GenesisFile, TopologyFile, ChainsFile, InheritanceFile}, name) || filepath.Ext(name) == ".crt"
-	}
+	isPublic := func(name string) bool { return inventory.Configuration.Find(name).IsPublic }
 	isOwnKey := func(name string) bool { return slices.Contains(s.Nodes, n.ownerOfKey(name)) }
 	if err := cmp.Or(s.add(n.Dir, "", isPublic, 0o644), s.add(n.Dir, keysDir, isOwnKey, 0o600)); err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
@@ -18,18 +19,21 @@ const rootsTimeout = 30 * time.Second
 // A rootSource returns the roots of firstFileOf a span.
 type rootSource func(context.Context, store.Span) ([]byte, error)
 
-// rootsOfMembers returns a rootSource for each member but the named node.
-func rootsOfMembers(network *config.Network, name string) (sources []rootSource) {
-	for _, member := range network.CurrentTopology().Names(config.Settlement) {
-		if member == name {
-			continue
-		}
+// rootsOfOthers returns a rootSource for each member, and then for each oracle, but the named node.
+func rootsOfOthers(network *config.Network, name string) []rootSource {
+	topology := network.CurrentTopology()
+	nodes := slices.Concat(topology.Names(config.Settlement), topology.Names(config.Oracle))
+	return rootsOf(network, slices.DeleteFunc(nodes, func(node string) bool { return node == name }))
+}
+
+func rootsOf(network *config.Network, nodes []string) (sources []rootSource) {
+	for _, node := range nodes {
 		sources = append(sources, func(ctx context.Context, span store.Span) ([]byte, error) {
 			ctx, cancel := context.WithTimeout(ctx, rootsTimeout)
 			defer cancel()
 			roots := make([]byte, (firstFileOf(span).Last+1-span.First)*rootBytes)
 			query := fmt.Sprintf("%s?first=%d&last=%d", api.RootsPath, span.First, span.Last)
-			return roots, get(ctx, network, member, query, func(in *bufio.Reader) error {
+			return roots, get(ctx, network, node, query, func(in *bufio.Reader) error {
 				_, err := io.ReadFull(in, roots)
 				return err
 			})
@@ -50,7 +54,7 @@ func (s *Store) sendRoots(w io.Writer, span store.Span) error {
 	return err
 }
 
-// bridge lets the excerpts of earlier blocks cross the holes, with the roots on this disk or else with a member's. An error
+// bridge lets the excerpts of earlier blocks cross the holes, with the roots on this disk or else with another node's. An error
 // is that of the disk.
 func (s *Store) bridge(ctx context.Context, holes []store.Span) error {
 	own := func(_ context.Context, span store.Span) ([]byte, error) { return s.checkpoints.roots.read(span) }

@@ -62,7 +62,7 @@ func openCheckpointer(network *config.Network, name, dir string, blocks *records
 		return nil, err
 	}
 	files, err := openCheckpointFiles(dir, disk.Options{SegmentBytes: segmentBytes(network.Tuning)})
-	c := &checkpointer{files: files, blocks: blocks, roots: &rootFiles{filepath.Join(dir, rootsDir), isArchive}}
+	c := &checkpointer{files: files, blocks: blocks, roots: &rootFiles{disk.OS, filepath.Join(dir, rootsDir), isArchive}}
 	c.maxBytes, c.maxAge = retentionOf(network, isArchive)
 	names := append(network.Names(config.Settlement), network.Names(config.Oracle)...)
 	if i := slices.Index(names, name); i >= 0 {

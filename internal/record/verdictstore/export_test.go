@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 const CheckpointEvery = checkpointEvery
@@ -35,5 +37,5 @@ func (s *Store) DelayNextSave() (release func()) {
 }
 
 func WriteRoots(dir string, keepsAll bool, first uint64, roots []byte) error {
-	return (&rootFiles{dir, keepsAll}).write(first, roots)
+	return (&rootFiles{disk.OS, dir, keepsAll}).write(first, roots)
 }

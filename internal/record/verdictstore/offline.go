@@ -89,6 +89,10 @@ func Create(
 	if err := checkLeadsTo(stored, state); err != nil {
 		return err
 	}
+	roots := &rootFiles{fsys: fsys, dir: filepath.Join(dir, rootsDir), keepsAll: true}
+	if err := roots.copyFrom(stored, rootsKeptAt(state.Height)); err != nil { // A Store adds only those after its checkpoint.
+		return err
+	}
 	files, err := openCheckpointFiles(dir, options)
 	if err != nil {
 		return err

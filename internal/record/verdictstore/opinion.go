@@ -116,7 +116,7 @@ func (s *Store) ConsultMembers(network *config.Network, name string) {
 		isLeftOut := func(member string) bool { return member == name || member == config.AnyGateway }
 		return slices.DeleteFunc(network.CurrentTopology().Names(config.Settlement), isLeftOut)
 	}
-	s.rootSources = func() []rootSource { return rootsOfMembers(network, name) }
+	s.rootSources = func() []rootSource { return rootsOfOthers(network, name) }
 	s.consult(&jury{members: members, ask: func(ctx context.Context, member string, q question) (*opinion, error) {
 		o := new(opinion)
 		decode := func(in *bufio.Reader) error { return rlp.NewStream(in, maxOpinionBytes).Decode(o) }

@@ -29,6 +29,7 @@ const (
 // rootFiles holds the root of each block at an offset that follows from its number. A root that is not known reads as zeros.
 // The files have no checksums, since whoever uses roots checks them against the peaks of a later block.
 type rootFiles struct {
+	fsys     disk.FS
 	dir      string
 	keepsAll bool
 }
@@ -48,7 +49,7 @@ func offsetOfRoot(number uint64) int64 { return int64(number % rootsPerFile * ro
 // read returns the roots of firstFileOf a span, which is not empty.
 func (r *rootFiles) read(span store.Span) ([]byte, error) {
 	roots := make([]byte, (firstFileOf(span).Last+1-span.First)*rootBytes)
-	f, err := disk.OS.OpenFile(r.pathOf(span.First), os.O_RDONLY)
+	f, err := r.fsys.OpenFile(r.pathOf(span.First), os.O_RDONLY)
 	if errors.Is(err, fs.ErrNotExist) {
 		return roots, nil
 	} else if err != nil {
@@ -82,26 +83,26 @@ func (r *rootFiles) writeToOneFile(first uint64, roots []byte) error {
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil || !isNew {
 		return err
 	}
-	return errors.Join(r.pruneBehind(first), disk.OS.SyncDir(r.dir))
+	return errors.Join(r.pruneBehind(first), r.fsys.SyncDir(r.dir))
 }
 
 func (r *rootFiles) openToWrite(number uint64) (f disk.File, isNew bool, err error) {
-	if f, err = disk.OS.OpenFile(r.pathOf(number), os.O_WRONLY); !errors.Is(err, fs.ErrNotExist) {
+	if f, err = r.fsys.OpenFile(r.pathOf(number), os.O_WRONLY); !errors.Is(err, fs.ErrNotExist) {
 		return f, false, err
 	}
-	if err := disk.MakeDir(disk.OS, r.dir); err != nil {
+	if err := disk.MakeDir(r.fsys, r.dir); err != nil {
 		return nil, false, err
 	}
-	f, err = disk.OS.OpenFile(r.pathOf(number), os.O_WRONLY|os.O_CREATE)
+	f, err = r.fsys.OpenFile(r.pathOf(number), os.O_WRONLY|os.O_CREATE)
 	return f, true, err
 }
 
 // pruneBehind removes the files that lie over keptRoots before a block.
 func (r *rootFiles) pruneBehind(number uint64) error {
-	paths, err := disk.List(r.dir, ".roots")
+	paths, err := disk.ListOn(r.fsys, r.dir, ".roots")
 	for _, path := range paths {
 		if !r.keepsAll && path < r.pathOf(number-min(number, keptRoots)) {
-			if failure := disk.OS.Remove(path); !errors.Is(failure, fs.ErrNotExist) {
+			if failure := r.fsys.Remove(path); !errors.Is(failure, fs.ErrNotExist) {
 				err = errors.Join(err, failure)
 			}
 		}

@@ -5,7 +5,8 @@
 //   - store.go: the Store and its phases. It applies blocks.
 //   - checkpoint.go: when the state is saved, and the blocks behind it pruned.
 //   - repair.go: how a Store fills its holes, and regains its state.
-//   - roots.go and bridges.go: how the excerpts of old blocks cross a hole that stays.
+//   - roots.go and bridges.go: how the excerpts of old blocks cross a hole that stays. keptroots.go has backups and
+//     recoveries keep the roots.
 //   - stream.go and http.go: the record stream, through which one Store catches up with another.
 //   - read.go: lookups that need both the state and the blocks.
 //   - offline.go: directories that no Store has open. migrate.go removes what only the first release needed.

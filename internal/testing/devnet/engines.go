@@ -14,7 +14,7 @@ import (
 const Engine config.Role = "engine"
 
 // EngineName returns the name of the geth of a chain's node.
-func EngineName(node string) string { return node + ".engine" }
+func EngineName(node string) string { return node + geth.DirSuffix }
 
 // UseEVM gives the named chains an EVM.
 func UseEVM(g *genesis.Genesis, names []string) error {
