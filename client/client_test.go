@@ -434,6 +434,8 @@ func TestAPromiseThatIsNotInTheRecordIsClaimed(t *testing.T) {
 	}{
 		"hidden":                   {object{"status": "unknown"}, true, object{"status": "broken"}, nil},
 		"hidden in pruned history": {refusal.Pruned, true, object{"status": "broken"}, nil},
+		"hidden in lost history":   {refusal.Lost, true, object{"status": "broken"}, nil},
+		"recorded, and lost":       {refusal.Lost, true, refusal.Lost, ErrLost},
 		"too late":                 {object{"status": "unknown"}, refusal.ClaimExpired, object{"status": "unknown"}, ErrClaimExpired},
 		"pruned long ago":          {refusal.Pruned, refusal.ClaimExpired, refusal.Pruned, ErrPruned},
 		"recorded, and pruned":     {refusal.Pruned, true, refusal.Pruned, ErrPruned},

@@ -154,8 +154,8 @@ type rpcCall struct {
 	isNew bool
 	// alsoForGood has the reasons that rule out every copy of this call, beside those that do so for any.
 	alsoForGood []Reason
-	// isTurnedAway is set if err is one node's objection to the whole message, such as to its API key. That says
-	// nothing about the call.
+	// isTurnedAway is set if err is one node's objection to the whole message, such as to its API key, or to a field that
+	// its release lacks. That says nothing about the call.
 	isTurnedAway bool
 	// wasPruned is set once a node has said that it no longer knows the answer.
 	wasPruned bool
@@ -163,7 +163,7 @@ type rpcCall struct {
 	rejection error
 	// request is set if the call asks for a promise.
 	request *Request
-	// ruledOut holds the nodes that would only answer the same again: with ErrPruned, with an invalid receipt, or by
+	// ruledOut holds the nodes that would only answer the same again: that they lack the history, with an invalid receipt, or by
 	// turning the message away.
 	ruledOut []string
 }
@@ -177,15 +177,12 @@ func (c *rpcCall) isAnswered() bool {
 // mayDoBetterElsewhere reports whether the latest attempt failed because of its node, and not because it was refused.
 func (c *rpcCall) mayDoBetterElsewhere() bool {
 	isDown := errors.Is(c.err, ErrUnavailable) || errors.Is(c.err, ErrOutcomeUnknown)
-	return !c.isAnswered() || isDown || errors.Is(c.err, ErrPruned)
+	return !c.isAnswered() || isDown || isForgotten(c.err)
 }
 
 // isRefusedForGood reports whether the latest attempt's refusal rules out the copies that nodes may still hold. Whether a
 // request's nonce that is too low stays so is for Client.explainSpentNonce to find out.
-func (c *rpcCall) isRefusedForGood() bool {
-	reason, _ := errors.AsType[Reason](c.err)
-	return reason.IsForGood() || slices.Contains(c.alsoForGood, reason)
-}
+func (c *rpcCall) isRefusedForGood() bool { return rulesOutCopies(c.err, c.alsoForGood...) }
 
 // decodeInto returns an accept function that sets the variable to which result points, unless result is nil.
 func decodeInto(result any) func(json.RawMessage) error {
@@ -280,7 +277,7 @@ func (m method) toSendAgain(calls []*rpcCall) (again []*rpcCall) {
 			continue
 		case answered && refusal.LimitsPassed && refusal.Reason == ErrPruned && slices.Contains(c.alsoForGood, ErrExpired):
 			continue
-		case neverSent(c.err), c.isTurnedAway, errors.Is(c.err, ErrUnavailable), errors.Is(c.err, ErrPruned):
+		case neverSent(c.err), c.isTurnedAway, errors.Is(c.err, ErrUnavailable), isForgotten(c.err):
 			// This attempt has certainly had no effect, and another node may do better.
 		case !answered, refusal.Reason == "", errors.Is(c.err, ErrOutcomeUnknown):
 			// An error without a reason comes from a failing node, or from a proxy.
@@ -300,7 +297,7 @@ func (m method) toSendAgain(calls []*rpcCall) (again []*rpcCall) {
 // dropHopeless ends the calls for which every node is ruled out, now that node has answered, and returns the others.
 func (e *endpoints) dropHopeless(m method, calls []*rpcCall, node string) (rest []*rpcCall) {
 	for _, c := range calls {
-		pruned := errors.Is(c.err, ErrPruned)
+		pruned := isForgotten(c.err)
 		c.wasPruned = c.wasPruned || pruned
 		wouldRepeat := pruned || c.isTurnedAway || errors.Is(c.err, promise.ErrInvalidReceipt)
 		if wouldRepeat && !slices.Contains(c.ruledOut, node) {
@@ -349,7 +346,7 @@ func (m method) attempt(ctx context.Context, node string, calls []*rpcCall, tran
 		default:
 			c.err = c.accept(answers[i].Result)
 		}
-		c.isTurnedAway = err != nil && isWrongRequest(c.err)
+		c.isTurnedAway = err != nil && isWrongRequest(c.err) || isOfOlderRelease(c.err)
 		if objection, _ := errors.AsType[*Error](c.err); c.isTurnedAway {
 			objection.TurnedAway = true
 		}
@@ -427,6 +424,9 @@ func publicError(err error) error {
 func isTransient(err error) bool {
 	return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOutcomeUnknown) || isBusy(err)
 }
+
+// isForgotten reports whether a node lacks the history that a call needs. That proves nothing about what the history held.
+func isForgotten(err error) bool { return errors.Is(err, ErrPruned) || errors.Is(err, ErrLost) }
 
 // isBusy reports whether err is a refusal because of a node's load or its rate limit.
 func isBusy(err error) bool { return errors.Is(err, ErrOverloaded) || errors.Is(err, ErrRateLimited) }

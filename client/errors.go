@@ -58,8 +58,8 @@ type Error struct {
 	// Leg and RevertData are set with ErrWouldRevert: the index of the call that fails, and what its contract returns.
 	Leg        int
 	RevertData []byte
-	// TurnedAway is set if the node has objected to the whole message, such as to its API key. The Reason then says nothing
-	// of the call, or of an earlier copy of it.
+	// TurnedAway is set if the node has objected to the whole message, such as to its API key, or to a field that its release lacks.
+	// The Reason then says nothing of the call, or of an earlier copy of it.
 	TurnedAway bool
 	// Receipt is the verified receipt of the request. It is set with ErrAlreadyKnown.
 	Receipt *promise.Receipt

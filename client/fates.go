@@ -121,7 +121,7 @@ func (w *fateWatch) refreshNonce(ctx context.Context, c *Client, use nonceUse) e
 		if w.uses[i] != use {
 			continue
 		}
-		if block, err := c.blockOf(ctx, use.chain, w.txs[i].Hash()); errors.Is(err, ErrPruned) {
+		if block, err := c.blockOf(ctx, use.chain, w.txs[i].Hash()); isForgotten(err) {
 			isPruned = true
 		} else if err != nil {
 			return err

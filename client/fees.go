@@ -105,11 +105,22 @@ const feeChoices = 1 << 24
 // after a broken promise or an unknown outcome. Without the random choice, an equal call would then be the very same
 // transaction, and one payment would be confirmed for two requests.
 func uniqueFees(price *big.Int, baseFee uint64) (tip, feeCap *big.Int) {
+	return taggedFees(price, baseFee, rand.Uint64N(feeChoices))
+}
+
+// tagOf returns which of the feeChoices a tip and a fee cap are, at whatever price.
+func tagOf(tip, feeCap *big.Int) uint64 {
+	sum := new(big.Int).Add(tip, feeCap)
+	return sum.Mod(sum, big.NewInt(feeChoices)).Uint64()
+}
+
+// taggedFees returns the tip and the fee cap that pay exactly price, and of which tagOf gives that tag.
+func taggedFees(price *big.Int, baseFee, tag uint64) (tip, feeCap *big.Int) {
 	tip = new(big.Int).Sub(price, new(big.Int).SetUint64(baseFee))
 	if tip.Sign() < 0 {
 		return new(big.Int), price // The transaction will be refused.
 	}
-	spare := new(big.Int).SetUint64(rand.Uint64N(feeChoices))
+	spare := new(big.Int).SetUint64((tag - tagOf(tip, price)) % feeChoices)
 	if baseFee < feeChoices {
 		// There are too few tips to choose from. A higher cap is not paid either, but the balance must cover it.
 		return tip, spare.Add(spare, price)

@@ -123,6 +123,12 @@ func (o *Options) hasSameLimits(other *Options) bool {
 		o.ExpiresIn == other.ExpiresIn && o.ExpiresAt.Equal(other.ExpiresAt)
 }
 
+// hasSameCover reports whether two options name the same beneficiary and penalties.
+func (o *Options) hasSameCover(other *Options) bool {
+	isEqual := func(a, b *big.Int) bool { return a == b || a != nil && b != nil && a.Cmp(b) == 0 }
+	return o.Beneficiary == other.Beneficiary && isEqual(o.Penalty, other.Penalty) && isEqual(o.MinPenalty, other.MinPenalty)
+}
+
 // AbsoluteOptions returns what the options mean for a request for those chains that is made at the time called:
 // MaxBlocksAhead is spelled out in Blocks, and ExpiresIn becomes ExpiresAt. Promise and Send do this by themselves. Call
 // it only for Bind, or to store the result, so that another process can send the request again within the same limits.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ecdsa"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,7 +34,7 @@ type PayoutOptions struct {
 	Amount *big.Int
 	// Nonce, if it is set, makes the call safe to repeat, since only one payout can have it. The default is the next.
 	Nonce *uint64
-	// Tag, beside Nonce, is that of the Payout which is repeated. Without it, an equal payout of another call counts too.
+	// Tag, beside Nonce, is that of the Payout which is repeated. Without it, an equal payout of another Client counts too.
 	Tag uint64
 }
 
@@ -81,9 +80,9 @@ func (p *Payout) isCopyOf(sent *Payout) bool {
 	return sent.Tag != 0 && p.Tag == sent.Tag && p.ChainID == sent.ChainID && p.To == sent.To
 }
 
-// errUntagged is for a call with a tag that finds an equal payout with none.
-var errUntagged = fmt.Errorf("%w: an equal payout without a tag has that nonce, and a further repeat will not tell whose it is; "+
-	"if you never repeated this payout without its tag, it was not made", ErrOutcomeUnknown)
+// errUntagged is for a payout or a withdrawal with a tag that finds an equal one with none.
+var errUntagged = fmt.Errorf("%w: an equal one without a tag has that nonce, and a further repeat will not tell whose it is; "+
+	"if you never repeated this call without its tag, it was not made", ErrOutcomeUnknown)
 
 // UnmarshalJSON reads an item of keelhaul_getPayouts.
 func (p *Payout) UnmarshalJSON(text []byte) error {
@@ -164,58 +163,30 @@ func (r *Record) findPayout(ctx context.Context, address common.Address, a ledge
 // SendPayout sends a signed payout, and returns once it is in the record. It is safe to repeat. A node that was silent may
 // still forward its copy, so from then on every refusal that may pass is ErrOutcomeUnknown, until the nonce is used.
 func (r *Record) SendPayout(ctx context.Context, order *promise.Payout) error {
-	return r.sendPayout(ctx, order, 0)
+	isCopy := func(earlier *repeatable) bool { return earlier.payout.Hash == order.Hash() }
+	call := r.unknown.recall(repeatable{key: payoutKey(order.Account, order.Nonce), amount: order.Amount.ToBig()}, isCopy)
+	return r.unknown.conclude(call, r.sendPayout(ctx, order, &call), ErrUnknownChain)
 }
 
-// sendPayout is SendPayout. With a tag other than 0, an equal payout of another call does not count as this one.
-func (r *Record) sendPayout(ctx context.Context, order *promise.Payout, tag uint64) error {
+// sendPayout makes one attempt of a call. If that has a tag, an equal payout of another call does not count as this one.
+func (r *Record) sendPayout(ctx context.Context, order *promise.Payout, call *repeatable) error {
 	const mayRepeat = true
-	call := &rpcCall{params: []any{order, mayRepeat}, accept: decodeInto(nil), alsoForGood: []Reason{ErrUnknownChain}}
-	if tag != 0 {
-		call.params = append(call.params, hexutil.Uint64(tag))
+	sent := &rpcCall{params: []any{order, mayRepeat}, accept: decodeInto(nil), alsoForGood: []Reason{ErrUnknownChain}}
+	if call.tag != 0 {
+		sent.params = append(sent.params, hexutil.Uint64(call.tag))
 	}
-	id := payoutID(order.Account, order.Nonce)
-	_, call.mayHaveRun = r.unresolvedPayouts.find(id)
-	r.nodes.callAll(ctx, method{name: "keelhaul_payout", ifUnanswered: ErrOutcomeUnknown, limits: []limit{readLimit}}, []*rpcCall{call})
-	switch {
-	case errors.Is(call.err, ErrOutcomeUnknown):
-		sent := sentCopies{payout: new(pendingPayout(order, tag))}
-		r.unresolvedPayouts.add(id, sent)
-		r.unresolvedPayouts.add(idOfCall(id, tag), sent)
-	case errors.Is(call.err, ErrAlreadyKnown):
+	sent.mayHaveRun = call.payout.Amount != nil // This Record has sent it before.
+	call.payout = pendingPayout(order, call.tag)
+	r.nodes.callAll(ctx, method{name: "keelhaul_payout", ifUnanswered: ErrOutcomeUnknown, limits: []limit{readLimit}}, []*rpcCall{sent})
+	if errors.Is(sent.err, ErrAlreadyKnown) {
 		return nonceIsTaken(order, order.Nonce+1)
 	}
-	return call.err
-}
-
-func payoutID(account common.Address, nonce uint64) common.Hash {
-	return common.BytesToHash(binary.BigEndian.AppendUint64(account[:], nonce))
-}
-
-// idOfCall tells apart the calls that have sent payouts under one payoutID.
-func idOfCall(id common.Hash, tag uint64) common.Hash {
-	return crypto.Keccak256Hash(binary.BigEndian.AppendUint64(id[:], tag))
+	return sent.err
 }
 
 func nonceIsTaken(order *promise.Payout, next uint64) error {
 	return &Error{Reason: ErrNonceTooLow, ExpectedNonce: next, Message: fmt.Sprintf(
 		"nonce_too_low: another payout of %s had nonce %d, so this one was not made; the next has nonce %d", order.Account, order.Nonce, next)}
-}
-
-// awaitPayersTurn waits until no other call is using an account's next nonce. The caller must then call done.
-func (r *Record) awaitPayersTurn(ctx context.Context, account common.Address) (done func(), err error) {
-	own := make(chan struct{})
-	for {
-		other, isTaken := r.payers.LoadOrStore(account, own)
-		if !isTaken {
-			return func() { r.payers.Delete(account); close(own) }, nil
-		}
-		select {
-		case <-other.(chan struct{}):
-		case <-ctx.Done():
-			return nil, fmt.Errorf("%w: gave up behind another payout of %s (%w)", ErrUnavailable, account, ctx.Err())
-		}
-	}
 }
 
 // Payout moves ether that the ledger has paid to the key's address onto a chain. It returns once the payout is in the
@@ -236,33 +207,36 @@ type PayoutSigner func(context.Context, *promise.Payout) (promise.Signature, err
 
 // PayoutOf is Payout for an account whose key is elsewhere.
 func (c *Client) PayoutOf(ctx context.Context, address common.Address, sign PayoutSigner, options PayoutOptions) (Payout, error) {
+	call := repeatable{key: payoutKey(address, *cmp.Or(options.Nonce, new(anyNonce))), tag: options.Tag, amount: options.Amount}
+	done, err := c.unknown.awaitTurn(ctx, call.key)
+	defer done()
 	if options.Nonce == nil {
-		done, err := c.awaitPayersTurn(ctx, address)
-		if err != nil {
-			return Payout{}, err
-		}
-		defer done()
-		return c.payOut(ctx, address, sign, options)
+		call.tag = rand.Uint64() | 1
+	} else {
+		call = c.unknown.recall(call, func(earlier *repeatable) bool { return options.describe(c.Network(), address, &earlier.payout) })
 	}
-	p, err := c.payOut(ctx, address, sign, options)
-	id := payoutID(address, *options.Nonce)
-	sent, isUnresolved := c.unresolvedPayouts.find(idOfCall(id, options.Tag))
-	if !isUnresolved {
-		sent, isUnresolved = c.unresolvedPayouts.find(id)
+	options.Tag = call.tag
+	var p Payout
+	if err == nil {
+		p, err = c.payOut(ctx, sign, options, &call)
 	}
-	isSettled := err == nil || errors.Is(err, ErrNonceTooLow) || errors.Is(err, ErrUnknownChain) || errors.Is(err, ErrMalformed)
-	if objection, _ := errors.AsType[*Error](err); objection != nil && objection.TurnedAway {
-		isSettled = false
-	}
-	if isUnresolved && !isSettled && !errors.Is(err, ErrOutcomeUnknown) {
-		p = *sent.payout
-		p.Tag = options.Tag
-		return p, fmt.Errorf("%w: the payout could not be sent again: %v", ErrOutcomeUnknown, err)
+	if err = c.unknown.conclude(call, err, ErrUnknownChain); errors.Is(err, ErrOutcomeUnknown) && p.Amount == nil {
+		p = call.payout
+		p.Account, p.Nonce, p.Tag = address, call.key.nonce, call.tag
 	}
 	return p, err
 }
 
-func (c *Client) payOut(ctx context.Context, address common.Address, sign PayoutSigner, options PayoutOptions) (Payout, error) {
+// describe reports whether the options ask for what a payout of that account does.
+func (o *PayoutOptions) describe(n *Network, account common.Address, p *Payout) bool {
+	chain, _ := n.ChainByID(p.ChainID)
+	isAmount := o.Amount == nil || p.Amount != nil && o.Amount.Cmp(p.Amount) == 0
+	return chain.Name == o.Chain && p.To == *cmp.Or(o.To, &account) && isAmount
+}
+
+// payOut makes one attempt of a call, and notes there what it sends.
+func (c *Client) payOut(ctx context.Context, sign PayoutSigner, options PayoutOptions, call *repeatable) (Payout, error) {
+	address := call.key.sender
 	if err := c.checkNotReplaced(ctx); err != nil {
 		return Payout{}, err
 	}
@@ -292,11 +266,9 @@ func (c *Client) payOut(ctx context.Context, address common.Address, sign Payout
 	if order.Signature, err = sign(ctx, order); err != nil {
 		return Payout{}, err
 	}
-	tag := options.Tag
-	if options.Nonce == nil {
-		tag = rand.Uint64() | 1
-	}
-	err = c.sendPayout(ctx, order, tag)
+	tag := call.tag
+	call.key.nonce = order.Nonce
+	err = c.sendPayout(ctx, order, call)
 	if errors.Is(err, ErrNonceTooLow) && options.Nonce != nil && (tag != 0 || options.Amount == nil) {
 		// A copy with no tag, or another amount, may just have arrived.
 		if account, err = c.readAccount(ctx, address); err != nil || !account.hasUsed(order.Nonce) {
@@ -326,9 +298,7 @@ func (c *Client) repeatedPayout(ctx context.Context, account ledgerAccount, orde
 	if err != nil {
 		return Payout{}, err
 	}
-	chain, _ := c.Network().ChainByID(earlier.ChainID)
-	isEqual := chain.Name == options.Chain && earlier.To == order.To && earlier.Amount.Cmp(cmp.Or(options.Amount, earlier.Amount)) == 0
-	if !isEqual || !earlier.isOfCall(options.Tag) {
+	if !options.describe(c.Network(), order.Account, &earlier) || !earlier.isOfCall(options.Tag) {
 		return Payout{}, nonceIsTaken(order, account.Nonce)
 	}
 	if options.Tag != 0 && earlier.Tag == 0 && !earlier.TagLost {
@@ -347,10 +317,10 @@ func (c *Client) WaitForPayout(ctx context.Context, p Payout) (Payout, error) {
 	for ; err == nil || isTransient(err) && ctx.Err() == nil; rpcclient.Sleep(ctx, recordPollInterval/4) {
 		var isSpendable bool
 		if isSpendable, err = c.isSpendable(ctx, &p); isSpendable {
-			break
+			return p, nil
 		}
 	}
-	return p, err
+	return p, fmt.Errorf("%w: the payout is credited, and may not be spendable yet: %v", ErrOutcomeUnknown, err)
 }
 
 // isSpendable reports whether the sequencers count a credited payout. A gateway that hears no leader accepts nothing, and
@@ -379,14 +349,20 @@ func (c *Client) isSpendable(ctx context.Context, p *Payout) (isSpendable bool, 
 }
 
 // WaitForPayout waits, also through outages, until a final block has credited a payout, or ctx ends. If the chain closes
-// first, the error is ErrPayoutReturned. If the record goes on lacking the payout, as a successor's may, it is
-// ErrOutcomeUnknown.
+// first, the error is ErrPayoutReturned. If the wait ends without a finding, or the record goes on lacking the payout, as a
+// successor's may, it is ErrOutcomeUnknown.
 func (r *Record) WaitForPayout(ctx context.Context, p Payout) (Payout, error) {
+	call := repeatable{key: payoutKey(p.Account, p.Nonce), tag: p.Tag, amount: p.Amount, payout: p}
+	p, err := r.awaitPayout(ctx, p)
+	return p, r.unknown.concludeWait(call, err, ErrPayoutReturned, ErrNonceTooLow, ErrPruned)
+}
+
+func (r *Record) awaitPayout(ctx context.Context, p Payout) (Payout, error) {
 	var lackedFor time.Duration
 	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, recordPollInterval) {
 		account, err := r.readAccount(ctx, p.Account)
 		if err != nil && !isTransient(err) {
-			return p, err
+			return p, asUnknown(err)
 		} else if err != nil {
 			continue
 		}
@@ -410,7 +386,7 @@ func (r *Record) WaitForPayout(ctx context.Context, p Payout) (Payout, error) {
 			return found, nil
 		}
 	}
-	return p, fmt.Errorf("payout %d is not credited yet: %w", p.Nonce, ctx.Err())
+	return p, fmt.Errorf("%w: payout %d is not credited yet: %w", ErrOutcomeUnknown, p.Nonce, ctx.Err())
 }
 
 // ChainBalance returns the wei that an address will have on the chain with that name once its promises are kept.

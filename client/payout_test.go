@@ -180,8 +180,8 @@ func TestARevokedKeyLeavesAPayoutUnknown(t *testing.T) {
 		w.Write([]byte(`{"jsonrpc":"2.0","id":null,"error":{"code":-32602,"message":"no such key","data":{"reason":"malformed"}}}`))
 	}))
 	defer server.Close()
-	c, sent := clientOf(server.URL), pendingPayout(&promise.Payout{Account: network.Signers[0]}, 3)
-	c.unresolvedPayouts.add(payoutID(sent.Account, 0), sentCopies{payout: &sent})
+	c, sent := clientOf(server.URL), pendingPayout(&promise.Payout{Account: network.Signers[0], To: network.Signers[0], ChainID: 1}, 3)
+	_ = c.unknown.conclude(repeatable{key: payoutKey(sent.Account, 0), tag: 3, payout: sent}, ErrOutcomeUnknown)
 	got, err := c.Payout(t.Context(), key, PayoutOptions{Chain: "ferrow", Nonce: new(uint64)})
 	if !errors.Is(err, ErrOutcomeUnknown) || got.Hash != sent.Hash {
 		t.Errorf("got %+v, %v", got, err)

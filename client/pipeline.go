@@ -102,6 +102,8 @@ type Future struct {
 	copies sentCopies
 	// sender is the account that has signed the request, or zero if no Pipeline has.
 	sender common.Address
+	// tag, if it is set, replaces the random choice of the fees.
+	tag *uint64
 }
 
 // Wait waits for the request to end, and returns its receipt, which has been checked as by Client.Promise.

@@ -86,7 +86,7 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 			})
 			sent = append(sent, f)
 		} else if isUnresolved {
-			f.err = fmt.Errorf("%w: the request could not be sent again: %v", ErrOutcomeUnknown, f.err)
+			f.err = asUnknown(f.err)
 		}
 	}
 	if len(calls) == 0 {

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"math/big"
-	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -19,10 +18,7 @@ type Record struct {
 	// waitingClaims has no buffer. Through it, a claim that has a turn takes along some that wait for one.
 	waitingClaims chan waitingClaim
 	feed          *feed
-	// unresolvedPayouts holds the accounts and nonces of the payouts that have ended in ErrOutcomeUnknown.
-	unresolvedPayouts requestSet
-	// payers maps each account that is choosing and using a nonce to a channel, which is closed when it has.
-	payers sync.Map
+	unknown       unknownCalls
 }
 
 func newRecord(nodes *endpoints) *Record {

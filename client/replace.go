@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -32,7 +33,7 @@ const (
 type Winner string
 
 const (
-	// ReplacementWon means that the new transactions have landed, and that the originals never can.
+	// ReplacementWon means that the new transactions have landed, and that the key's originals never can.
 	ReplacementWon Winner = "replacement"
 	// OriginalWon means that the originals have landed, and that the new transactions never can.
 	OriginalWon Winner = "original"
@@ -74,10 +75,10 @@ func (c *Client) Cancel(ctx context.Context, key *ecdsa.PrivateKey, originals []
 
 // Replace signs calls with the nonces that the key has used in originals, asks for one promise for them, and waits until
 // final blocks have used those nonces. At most one transaction lands for each nonce, whatever fails. There is one call
-// for each nonce, in their order and on the same chain; without any, those of Network.CallsOf are used. The originals may
-// include other senders' legs, and several versions with one nonce, of which the original comes first. A later version
-// that does what the call does instead counts as a new transaction. A call without a Tip outbids them all by a wei if
-// its MaxGasPrice allows, which takes it past an original that waits on the same connection.
+// for each nonce, in their order and on the same chain; without any, Replace is Renew. The originals may include other
+// senders' legs, and several versions with one nonce, of which the original comes first. A later version that does what
+// the call does instead counts as a new transaction. A call without a Tip outbids them all by a wei if its MaxGasPrice
+// allows, which takes it past an original that waits on the same connection.
 //
 // A promise cannot be withdrawn, so originals that have one win unless it breaks. The error is nil only if the Winner is
 // ReplacementWon. It is ErrAlreadyIncluded if an original has landed, and ErrOutcomeUnknown if the new transactions may
@@ -86,23 +87,31 @@ func (c *Client) Cancel(ctx context.Context, key *ecdsa.PrivateKey, originals []
 func (c *Client) Replace(
 	ctx context.Context, key *ecdsa.PrivateKey, originals []*types.Transaction, options Options, calls ...Call,
 ) (*Replacement, error) {
-	r, err := c.newReplacer(ctx, key, originals)
-	if err == nil && len(calls) == 0 {
-		calls, err = c.Network().CallsOf(r.pipeline.address, originals)
+	if len(calls) == 0 {
+		return c.Renew(ctx, key, originals, options, nil)
 	}
+	r, err := c.newReplacer(ctx, key, originals)
 	if err == nil {
-		r.calls, err = cloneCalls(calls)
+		err = r.setCalls(calls)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if !slices.EqualFunc(r.calls, r.nonces, func(call Call, use nonceUse) bool { return call.Chain == use.chain }) {
-		return nil, fmt.Errorf("%w: give one call for each nonce of the originals, in their order and on the same chain", ErrMalformed)
-	}
 	return r.run(ctx, options.clone())
 }
 
-// CallsOf returns what a sender's transactions do, with one call for the first transaction of each nonce.
+func (r *replacer) setCalls(calls []Call) (err error) {
+	if r.calls, err = cloneCalls(calls); err != nil {
+		return err
+	}
+	if !slices.EqualFunc(r.calls, r.nonces, func(call Call, use nonceUse) bool { return call.Chain == use.chain }) {
+		return fmt.Errorf("%w: give one call for each nonce of the originals, in their order and on the same chain", ErrMalformed)
+	}
+	return nil
+}
+
+// CallsOf returns what a sender's transactions do, with one call for the first transaction of each nonce. It leaves out the
+// other senders' legs, so that the calls may be half of a swap. Renew checks that.
 func (n *Network) CallsOf(sender common.Address, txs []*types.Transaction) (calls []Call, err error) {
 	var uses []nonceUse
 	for _, tx := range txs {
@@ -141,11 +150,20 @@ type replacer struct {
 	receipt *promise.Receipt
 	// mayLand is set once new transactions have or may have a promise.
 	mayLand bool
+	// isInDoubt is set if the same holds for an earlier call with one of the nonces.
+	isInDoubt bool
 }
 
 func (c *Client) newReplacer(ctx context.Context, key *ecdsa.PrivateKey, originals []*types.Transaction) (*replacer, error) {
 	r := &replacer{pipeline: c.Pipeline(ctx, key), called: time.Now(), originals: len(originals)}
-	if err := c.knowChains(ctx, (&Request{Txs: originals}).chainIDs()); err != nil {
+	for _, tx := range originals {
+		use, _ := c.Network().nonceOf(tx) // The watch reports an error.
+		isRecent := func(earlier *repeatable) bool { return time.Since(earlier.sent) < replaceTimeout }
+		r.isInDoubt = r.isInDoubt || c.unknown.recall(repeatable{key: callKey{replacementCall, use}}, isRecent).isInDoubt
+	}
+	if err := c.knowChains(ctx, (&Request{Txs: originals}).chainIDs()); err != nil && r.isInDoubt {
+		return nil, asUnknown(err)
+	} else if err != nil {
 		return nil, err
 	}
 	if err := r.watch.add(c.Network(), originals); err != nil {
@@ -170,6 +188,12 @@ func (r *replacer) run(ctx context.Context, options Options) (*Replacement, erro
 	r.pipeline.ctx = ctx
 	var request *Future
 	var failure error
+	if !r.mayBePartial && r.hasOtherSenders() {
+		// The chains refuse only a nonce of the key, and not a bundle of which another sender's leg has landed.
+		if failure = r.watch.refresh(ctx, c); failure != nil || r.hasOthersLegLanded() {
+			return r.outcome(failure)
+		}
+	}
 	for isHopeless := false; ; rpcclient.Sleep(ctx, replacePause) {
 		if r.receipt == nil {
 			request, failure = r.send(request, options)
@@ -186,6 +210,19 @@ func (r *replacer) run(ctx context.Context, options Options) (*Replacement, erro
 			return r.outcome(cmp.Or(failure, ctx.Err()))
 		}
 	}
+}
+
+func (r *replacer) hasOtherSenders() bool {
+	return slices.ContainsFunc(r.watch.uses, func(use nonceUse) bool { return use.sender != r.pipeline.address })
+}
+
+func (r *replacer) hasOthersLegLanded() bool {
+	for i, use := range r.watch.uses {
+		if use.sender != r.pipeline.address && r.watch.fates[i] == LegLanded {
+			return true
+		}
+	}
+	return false
 }
 
 // mayPass reports whether it is worth waiting after a request's error: for the cause to end, or for a transaction that has
@@ -285,6 +322,9 @@ func (r *replacer) winner() Winner {
 			winner = MixedWinners
 		}
 	}
+	if winner != OriginalWon && r.hasOthersLegLanded() {
+		return MixedWinners
+	}
 	return winner
 }
 
@@ -309,11 +349,20 @@ func (r *replacer) outcome(failure error) (*Replacement, error) {
 		Winner: r.winner(), Originals: r.watch.fates[:r.originals:r.originals],
 		Txs: r.watch.txs[r.originals:], Fates: r.watch.fates[r.originals:], Receipt: r.receipt,
 	}
+	isUnknown := result.Winner == NoWinnerYet && (r.mayLand || r.isInDoubt && !slices.Contains(result.Originals, LegLanded))
+	if isUnknown {
+		failure = fmt.Errorf("%w: either the originals or the new transactions may still land (%v)", ErrOutcomeUnknown, failure)
+	}
+	for _, use := range r.nonces {
+		if call := (repeatable{key: callKey{replacementCall, use}, sent: time.Now()}); isUnknown && r.mayLand {
+			_ = r.pipeline.client.unknown.conclude(call, failure)
+		}
+	}
 	switch {
 	case result.Winner == ReplacementWon:
 		return result, nil
-	case result.Winner == NoWinnerYet && r.mayLand:
-		return result, fmt.Errorf("%w: either the originals or the new transactions may still land (%v)", ErrOutcomeUnknown, failure)
+	case isUnknown:
+		return result, failure
 	case slices.Contains(result.Originals, LegLanded):
 		return result, fmt.Errorf("%w: of the given transactions, each is %v; do not repeat those that have landed", ErrAlreadyIncluded, result.Originals)
 	case result.Winner == NoWinnerYet:
@@ -336,7 +385,13 @@ func (d *draft) outbid(tip, feeCap *big.Int) (*big.Int, *big.Int) {
 	if d.Tip != nil || paid.Cmp(new(big.Int).SetUint64(d.maxGasPrice())) > 0 {
 		return tip, feeCap
 	}
-	return higherTip, higherCap
+	// The choice stays random, as that of uniqueFees, so that no two calls sign the same transaction.
+	spare := new(big.Int).SetUint64(rand.Uint64N(feeChoices))
+	if paid.Cmp(new(big.Int).Add(higherTip, new(big.Int).SetUint64(d.chain.headerBaseFee()))) == 0 {
+		return higherTip, spare.Add(spare, higherCap)
+	}
+	room := new(big.Int).Sub(higherCap, higherTip)
+	return spare.Mod(spare, above(common.Big1, room)).Add(spare, higherTip), higherCap
 }
 
 // above returns a, or the least number above b if that is more.

@@ -110,6 +110,9 @@ func (p *Pipeline) signDrafts(f *Future, floors map[uint64]uint64) (err error) {
 	legs, txs := make([]UnsignedLeg, len(f.drafts)), make([]*types.Transaction, len(f.drafts))
 	for i, d := range f.drafts {
 		tip, feeCap := uniqueFees(d.price, d.chain.headerBaseFee())
+		if f.tag != nil {
+			tip, feeCap = taggedFees(d.price, d.chain.headerBaseFee(), *f.tag)
+		}
 		if len(d.rivals) > 0 {
 			tip, feeCap = d.outbid(tip, feeCap)
 		}

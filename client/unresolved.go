@@ -18,9 +18,6 @@ import (
 
 // This file holds what a Client does about requests whose outcome it has not learned.
 
-// maxUnresolved is how many such requests a Client is sure to remember: those of four full pipelines.
-const maxUnresolved = 4 * maxQueued
-
 // clockMargin is how far this machine's clock may be ahead of the sequencers'. A receipt's check allows half.
 const clockMargin = time.Minute
 
@@ -42,13 +39,14 @@ type sentCopies struct {
 	wanted []BlockRange
 	// haveOtherLimits is set if an earlier call had other options, so that its copies may expire later.
 	haveOtherLimits bool
-	// payout is set instead of all that if the copies are those of a payout.
-	payout *Payout
+	// haveOtherTerms is set if an earlier call had another beneficiary or penalty, to which the senders may have consented.
+	haveOtherTerms bool
 }
 
-// differFrom reports whether some of the copies may expire later than the others. Those of a payout have no options.
-func (s *sentCopies) differFrom(other *sentCopies) bool {
-	return s.haveOtherLimits || (s.sent != nil && !s.sent.hasSameLimits(other.sent))
+// noteOthers notes in which ways some other copies of the request differ from these.
+func (s *sentCopies) noteOthers(others *sentCopies) {
+	s.haveOtherLimits = s.haveOtherLimits || others.haveOtherLimits || !s.sent.hasSameLimits(others.sent)
+	s.haveOtherTerms = s.haveOtherTerms || others.haveOtherTerms || !s.sent.hasSameCover(others.sent)
 }
 
 // recall reports whether an earlier call for a request has ended in ErrOutcomeUnknown. If so, the request takes over
@@ -67,6 +65,7 @@ func (c *Client) recall(f *Future) (isUnresolved bool) {
 		f.copies.sent.MinPenalty, f.copies.sent.Penalty = f.request.MinPenalty, f.request.Penalty
 		f.copies.sent.Beneficiary, f.copies.sent.WaitFor, f.copies.sent.Result = f.request.Beneficiary, f.request.WaitFor, f.request.Result
 		f.copies.sent.MustSucceed = f.request.MustSucceed
+		f.copies.haveOtherTerms = isUnresolved && (earlier.haveOtherTerms || !asked.hasSameCover(earlier.sent))
 	case isUnresolved:
 		f.copies = sentCopies{first: earlier.first, haveOtherLimits: true}
 	case f.calls != nil:
@@ -85,12 +84,16 @@ func (c *Client) SentOptions(txs []*types.Transaction, options Options) Options 
 }
 
 // alsoForGood returns the reasons that rule out every copy of this request, although they may pass for another: a later
-// limit may not have expired, a chain may be added, and the leader may yet hear that a deposit is announced.
+// limit may not have expired, other terms may have the senders' consent, a chain may be added, and the leader may yet hear that a
+// deposit is announced.
 func (c *Client) alsoForGood(f *Future) []Reason {
 	paysVault := func(tx *types.Transaction) bool { return tx.To() != nil && *tx.To() == depositVault }
-	reasons := make([]Reason, 0, 4)
+	reasons := make([]Reason, 0, 6)
 	if !f.copies.haveOtherLimits {
 		reasons = append(reasons, ErrExpired, ErrPromiseBroken) // A request gets the second only in place of the first.
+	}
+	if !f.copies.haveOtherLimits && !f.copies.haveOtherTerms {
+		reasons = append(reasons, ErrUnauthorizedBeneficiary, ErrBundleRequired) // These come in place of ErrExpired, for ever.
 	}
 	if !slices.ContainsFunc(f.request.chainIDs(), c.Network().lacksChain) {
 		reasons = append(reasons, ErrUnknownChain)
@@ -101,38 +104,31 @@ func (c *Client) alsoForGood(f *Future) []Reason {
 	return reasons
 }
 
-// A requestSet holds at least the latest maxUnresolved request IDs that were added. Its zero value is empty.
+// A requestSet holds the copies of the latest requests that were added, by request ID. Its zero value is empty.
 type requestSet struct {
-	mu           sync.Mutex
-	newer, older map[common.Hash]sentCopies
+	mu     sync.Mutex
+	copies recent[common.Hash, sentCopies]
 }
 
 func (s *requestSet) add(id common.Hash, copies sentCopies) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.newer == nil || len(s.newer) == maxUnresolved {
-		s.newer, s.older = map[common.Hash]sentCopies{}, s.newer
+	if concurrent, found := s.copies.get(id); found {
+		copies.noteOthers(&concurrent)
 	}
-	if concurrent, found := s.newer[id]; found && concurrent.differFrom(&copies) {
-		copies.haveOtherLimits = true
-	}
-	s.newer[id] = copies
+	s.copies.put(id, copies)
 }
 
 func (s *requestSet) remove(id common.Hash) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.newer, id)
-	delete(s.older, id)
+	s.copies.remove(id)
 }
 
 func (s *requestSet) find(id common.Hash) (copies sentCopies, found bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if copies, found = s.newer[id]; !found {
-		copies, found = s.older[id]
-	}
-	return copies, found
+	return s.copies.get(id)
 }
 
 // explainSpentNonce returns the error of a request whose call ended in ErrNonceTooLow. That refusal does not say whose
@@ -166,7 +162,7 @@ func (c *Client) explainSpentNonce(ctx context.Context, f *Future, call *rpcCall
 // unlessIncluded replaces the doubt about a request that the sequencers have forgotten, as on a removed chain, with
 // ErrAlreadyIncluded if the record shows one of txs in a block.
 func (c *Client) unlessIncluded(ctx context.Context, txs []*types.Transaction, doubt error) error {
-	if !errors.Is(doubt, ErrPruned) && !errors.Is(doubt, ErrOutcomeUnknown) && !errors.Is(doubt, ErrUnavailable) {
+	if !isForgotten(doubt) && !errors.Is(doubt, ErrOutcomeUnknown) && !errors.Is(doubt, ErrUnavailable) {
 		return doubt
 	}
 	for i, tx := range txs {

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -119,9 +118,9 @@ func (r *Record) WaitVerdict(ctx context.Context, receipt *promise.Receipt) (Ver
 		if fromFeed := w.verdict.Load(); fromFeed != nil {
 			v, err = *fromFeed, nil
 		}
-		// An operator could hide a promise by giving it a sequence number that was pruned long ago. So ErrPruned is
+		// An operator could hide a promise by giving it a sequence number that was pruned or lost long ago. So such an error is
 		// final only after the promise has been claimed, and the claim has had time to take effect.
-		pruned := errors.Is(err, ErrPruned)
+		pruned := isForgotten(err)
 		isMissing := v.Status == Unknown || pruned
 		switch {
 		case v.Status == Honored, v.Status == Broken, err != nil && !isTransient(err) && !pruned:

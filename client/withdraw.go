@@ -1,12 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/big"
+	"math/rand/v2"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -27,6 +30,8 @@ type WithdrawOptions struct {
 	Amount *big.Int
 	// Nonce, if it is set, is the transaction's. It makes the call safe to repeat, since only one transaction can have it.
 	Nonce *uint64
+	// Tag, beside Nonce, is that of the Withdrawal which is repeated. Without it, an equal withdrawal of another Client counts too.
+	Tag uint64
 }
 
 // A WithdrawalStatus says how far a withdrawal has come.
@@ -49,6 +54,9 @@ type Withdrawal struct {
 	Chain   string
 	Account common.Address
 	Nonce   uint64
+	// Tag tells equal withdrawals of different calls apart. Their transactions carry it in the unpaid part of their fees. It is zero
+	// if the call has named its own nonce, and in a list.
+	Tag uint64
 	// TxHash is zero while only an earlier call knows it.
 	TxHash common.Hash
 	// Credited is the part of Amount that has reached the ledger.
@@ -120,62 +128,168 @@ func (c *Client) readWithdrawals(ctx context.Context, name string, account commo
 
 // Withdraw takes ether off a chain, to the key's balance in the ledger, from which Payout takes it to any chain. It returns once
 // the transaction has a promise, and WaitForWithdrawal waits for the ledger. With ErrOutcomeUnknown it returns the withdrawal
-// too: repeat the call with that Nonce. Calls for one key take turns. No Pipeline may use the key on that chain meanwhile.
+// too: repeat the call with that Nonce and Tag. Calls for one key and chain take turns. No Pipeline may use the key there meanwhile.
 func (c *Client) Withdraw(ctx context.Context, key *ecdsa.PrivateKey, options WithdrawOptions) (w Withdrawal, err error) {
 	if options.Amount == nil || options.Amount.Sign() <= 0 {
 		return w, fmt.Errorf("%w: a withdrawal is above zero", ErrMalformed)
 	}
+	if options.Tag >= feeChoices || options.Tag != 0 && options.Nonce == nil {
+		return w, fmt.Errorf("%w: give a tag only with the nonce, both as an earlier withdrawal has told them", ErrMalformed)
+	}
 	w = Withdrawal{
-		Chain: options.Chain, Account: crypto.PubkeyToAddress(key.PublicKey), Amount: new(big.Int).Set(options.Amount),
-		Credited: new(big.Int), Status: WithdrawalSent,
+		Chain: options.Chain, Account: crypto.PubkeyToAddress(key.PublicKey), Nonce: anyNonce, Tag: options.Tag,
+		Amount: new(big.Int).Set(options.Amount), Credited: new(big.Int), Status: WithdrawalSent,
 	}
-	done, err := c.awaitPayersTurn(ctx, w.Account)
-	if err != nil {
-		return w, err
-	}
+	done, err := c.unknown.awaitTurn(ctx, w.call().key)
 	defer done()
-	if options.Nonce == nil {
+	w.Nonce = *cmp.Or(options.Nonce, new(uint64))
+	if err == nil && options.Nonce == nil {
 		if _, err = c.Chain(ctx, w.Chain); err == nil {
 			w.Nonce, err = c.senderNonce(ctx, w.Chain, w.Account)
 		}
-		if err != nil {
-			return w, err
-		}
-	} else {
-		w.Nonce = *options.Nonce
 	}
+	attempt := withdrawalAttempt{client: c, key: key, call: w.call(), isRepeat: options.Nonce != nil}
+	if attempt.isRepeat {
+		attempt.call = c.unknown.recall(attempt.call, func(earlier *repeatable) bool { return earlier.amount.Cmp(w.Amount) == 0 })
+	} else {
+		attempt.call.tag = 1 + rand.Uint64N(feeChoices-1)
+	}
+	if attempt.call.amount.Cmp(w.Amount) != 0 {
+		return w, fmt.Errorf("%w: the withdrawal with that nonce and tag is of %s wei", ErrMalformed, attempt.call.amount)
+	}
+	if w.Tag = attempt.call.tag; err == nil {
+		w, err = attempt.run(ctx, w)
+	}
+	return w, c.unknown.conclude(attempt.call, err, ErrUnknownChain)
+}
+
+func (w *Withdrawal) call() repeatable {
+	return repeatable{key: callKey{withdrawalCall, nonceUse{w.Chain, w.Account, w.Nonce}}, tag: w.Tag, amount: cloneAmount(w.Amount)}
+}
+
+// A withdrawalAttempt is one call of Withdraw.
+type withdrawalAttempt struct {
+	client *Client
+	key    *ecdsa.PrivateKey
+	call   repeatable
+	// isRepeat is set if the caller has named the nonce.
+	isRepeat bool
+}
+
+// run signs a transaction only once no earlier one of the call can get a promise.
+func (a *withdrawalAttempt) run(ctx context.Context, w Withdrawal) (Withdrawal, error) {
+	c := a.client
 	known, err := c.readWithdrawals(ctx, w.Chain, w.Account, hexutil.Uint64(w.Nonce))
-	switch {
-	case err != nil:
+	if err != nil {
 		return w, err
-	case len(known.Withdrawals) > 0 && options.Nonce != nil:
-		return w.as(known.Withdrawals[0])
-	case w.Amount.Cmp(known.Available) > 0:
+	}
+	if len(known.Withdrawals) > 0 && a.isRepeat {
+		if earlier := a.call.request; earlier != nil && earlier.Txs[0].Hash() == known.Withdrawals[0].TxHash {
+			w.TxHash = earlier.Txs[0].Hash() // Its chain need not be asked.
+		}
+		return c.ownWithdrawal(ctx, w, known.Withdrawals[0])
+	}
+	if earlier := a.call.request; earlier != nil {
+		receipt, err := c.Promise(ctx, earlier.Txs, earlier.Options)
+		if !isOver(err) {
+			return a.end(ctx, w, receipt, err)
+		}
+		a.call.request = nil
+	}
+	if a.call.isInDoubt {
+		if next, err := c.senderNonce(ctx, w.Chain, w.Account); err != nil {
+			return w, err
+		} else if next > w.Nonce {
+			return a.awaitFinalBlock(ctx, w)
+		}
+		a.call.isInDoubt = false
+	}
+	if w.Amount.Cmp(known.Available) > 0 {
 		return w, &Error{Reason: ErrInsufficientFunds, Message: fmt.Sprintf(
 			"insufficient_funds: all accounts of %s together can withdraw only %s wei", w.Chain, known.Available)}
 	}
-	p := c.Pipeline(ctx, key)
-	p.nonces[w.Chain] = w.Nonce
-	f := p.Send(Options{}, Call{
-		Chain: w.Chain, To: promise.DepositVault, Value: w.Amount, Data: []byte(promise.WithdrawalData), Gas: minGas([]byte(promise.WithdrawalData)),
-	})
-	if w.Receipt, err = f.Wait(); err == nil {
-		w.TxHash = w.Receipt.Promise.Legs[0].TxHash
+	f := a.send(ctx, &w)
+	if errors.Is(f.err, ErrOutcomeUnknown) {
+		a.call.request = &f.request
 	}
-	// Only a final block tells whether an earlier call has used the nonce.
-	if errors.Is(err, ErrAlreadyIncluded) || (options.Nonce != nil && errors.Is(err, ErrNonceTooLow)) {
-		return c.awaitWithdrawal(ctx, w, func(found *Withdrawal) bool { return true })
+	return a.end(ctx, w, f.receipt, f.err)
+}
+
+// send signs the withdrawal, and asks for its promise.
+func (a *withdrawalAttempt) send(ctx context.Context, w *Withdrawal) *Future {
+	data := []byte(promise.WithdrawalData)
+	calls := []Call{{Chain: w.Chain, To: promise.DepositVault, Value: w.Amount, Data: data, Gas: minGas(data)}}
+	f := &Future{calls: calls, called: time.Now(), sender: w.Account, tag: &w.Tag}
+	if a.isRepeat { // It may sign the very transaction whose promise has broken.
+		f.request.Salt = common.BigToHash(new(big.Int).SetUint64(rand.Uint64()))
+	}
+	p := a.client.Pipeline(ctx, a.key)
+	if f.err = p.sign(f, map[string]uint64{w.Chain: w.Nonce}); f.err == nil {
+		p.promiseWithRepricing([]*Future{f})
+	}
+	return f
+}
+
+// end returns what the answer to a withdrawal's request means. A promise with any penalty makes the withdrawal.
+func (a *withdrawalAttempt) end(ctx context.Context, w Withdrawal, receipt *promise.Receipt, err error) (Withdrawal, error) {
+	if known, _ := errors.AsType[*Error](err); known != nil && known.Receipt != nil {
+		receipt, err = known.Receipt, nil
+	}
+	switch {
+	case err == nil:
+		w.Receipt, w.TxHash = receipt, receipt.Promise.Legs[0].TxHash
+	case errors.Is(err, ErrAlreadyIncluded), a.isRepeat && errors.Is(err, ErrNonceTooLow):
+		return a.awaitFinalBlock(ctx, w)
 	}
 	return w, err
 }
 
-// as returns the withdrawal that the record has for w's nonce, if w describes it.
-func (w Withdrawal) as(found Withdrawal) (Withdrawal, error) {
-	if found.Amount.Cmp(w.Amount) != 0 || (w.TxHash != common.Hash{} && w.TxHash != found.TxHash) {
+// awaitFinalBlock finds out whether a nonce that is taken has gone to the withdrawal.
+func (a *withdrawalAttempt) awaitFinalBlock(ctx context.Context, w Withdrawal) (Withdrawal, error) {
+	ctx, cancel := context.WithTimeout(ctx, replaceTimeout)
+	defer cancel()
+	a.call.isInDoubt = false // The wait ends in a finding, or else in ErrOutcomeUnknown.
+	return a.client.awaitWithdrawal(ctx, w, func(*Withdrawal) bool { return true })
+}
+
+// ownWithdrawal returns the withdrawal that the record has for w's nonce, if that is w.
+func (c *Client) ownWithdrawal(ctx context.Context, w, found Withdrawal) (Withdrawal, error) {
+	isOwn := found.Amount.Cmp(w.Amount) == 0
+	if isOwn && w.Tag != 0 && w.TxHash != found.TxHash {
+		tag, err := c.tagOfIncluded(ctx, w.Chain, found.TxHash)
+		if err != nil {
+			return w, err
+		}
+		isOwn = tag == w.Tag
+	} else if w.TxHash != (common.Hash{}) {
+		isOwn = isOwn && w.TxHash == found.TxHash
+	}
+	if !isOwn {
 		return w, w.errNonceIsTaken()
 	}
-	found.Receipt = w.Receipt
+	if found.Tag = w.Tag; w.TxHash == found.TxHash {
+		found.Receipt = w.Receipt
+	}
 	return found, nil
+}
+
+// tagOfIncluded returns the tag of a transaction in a block, or 0 if it can have none. It fails if the transaction may be of any call.
+func (c *Client) tagOfIncluded(ctx context.Context, chain string, hash common.Hash) (uint64, error) {
+	var tx *struct{ MaxFeePerGas, MaxPriorityFeePerGas *hexutil.Big }
+	accept := func(text json.RawMessage) error { return json.Unmarshal(text, &tx) }
+	err := c.gateways.callOne(ctx, chainRead(chain, "eth_getTransactionByHash"), accept, hash)
+	switch {
+	case isTransient(err):
+		return 0, err
+	case err != nil || tx == nil:
+		return 0, fmt.Errorf("%w: %w", ErrOutcomeUnknown, errMayBePruned)
+	case tx.MaxFeePerGas == nil || tx.MaxPriorityFeePerGas == nil:
+		return 0, nil
+	}
+	if tag := tagOf(tx.MaxPriorityFeePerGas.ToInt(), tx.MaxFeePerGas.ToInt()); tag != 0 {
+		return tag, nil
+	}
+	return 0, errUntagged
 }
 
 func (w *Withdrawal) errNonceIsTaken() error {
@@ -184,8 +298,12 @@ func (w *Withdrawal) errNonceIsTaken() error {
 }
 
 // WaitForWithdrawal waits, also through outages, until the ledger has credited a withdrawal, or ctx ends. It claims the promise if
-// the record lacks that. If the transaction has missed its block, the error is ErrOutcomeUnknown: repeat Withdraw with its Nonce.
+// the record lacks that. If the transaction has missed its block, or the wait ends without a finding, the error is
+// ErrOutcomeUnknown: repeat Withdraw with its Nonce and Tag.
 func (c *Client) WaitForWithdrawal(ctx context.Context, w Withdrawal) (Withdrawal, error) {
+	if w.Amount == nil {
+		return w, fmt.Errorf("%w: give the withdrawal that Withdraw has returned", ErrMalformed)
+	}
 	if w.Receipt != nil {
 		untilDone, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -195,19 +313,24 @@ func (c *Client) WaitForWithdrawal(ctx context.Context, w Withdrawal) (Withdrawa
 	if err == nil && w.Status == WithdrawalHeld {
 		err = ErrWithdrawalHeld
 	}
-	return w, err
+	return w, c.unknown.concludeWait(w.call(), err, ErrWithdrawalHeld, ErrNonceTooLow, ErrPruned)
 }
 
-// awaitWithdrawal waits until a final block has a withdrawal, and isEnough holds of it.
+// maxWithdrawalPause bounds the pause between two looks at a withdrawal, which grows so that long waits leave the rate to other calls.
+const maxWithdrawalPause = time.Second
+
+// awaitWithdrawal waits until a final block has a withdrawal, and isEnough holds of it. Its error is ErrOutcomeUnknown unless
+// another transaction has the nonce, or may have.
 func (c *Client) awaitWithdrawal(ctx context.Context, w Withdrawal, isEnough func(*Withdrawal) bool) (Withdrawal, error) {
 	isSpent := false // by a block that was final before the record was read
-	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, recordPollInterval) {
+	for pause := recordPollInterval; ctx.Err() == nil; pause = min(pause+pause/8, maxWithdrawalPause) {
 		known, err := c.readWithdrawals(ctx, w.Chain, w.Account, hexutil.Uint64(w.Nonce))
 		switch {
 		case err != nil:
 		case len(known.Withdrawals) > 0:
-			if w, err = w.as(known.Withdrawals[0]); err == nil && isEnough(&w) {
-				return w, nil
+			w, err = c.ownWithdrawal(ctx, w, known.Withdrawals[0])
+			if err == nil && isEnough(&w) || errors.Is(err, ErrNonceTooLow) || err == errUntagged || errors.Is(err, errMayBePruned) {
+				return w, err
 			}
 		case isSpent && known.prunedUpTo > 0 && (w.Receipt == nil || w.Receipt.Promise.Legs[0].BlockNumber <= known.prunedUpTo):
 			return w, fmt.Errorf("%w: nonce %d is used, and the record no longer lists all withdrawals; see the account's statement", ErrPruned, w.Nonce)
@@ -221,9 +344,10 @@ func (c *Client) awaitWithdrawal(ctx context.Context, w Withdrawal, isEnough fun
 				isSpent, err = c.isSpent(ctx, nonceUse{w.Chain, w.Account, w.Nonce})
 			}
 		}
-		if err != nil && !isTransient(err) {
-			return w, err
+		if err != nil && !isTransient(err) && !errors.Is(err, ErrSenderRecovering) && !errors.Is(err, ErrChainLagging) {
+			return w, asUnknown(err)
 		}
+		rpcclient.Sleep(ctx, pause)
 	}
 	return w, fmt.Errorf("%w: the withdrawal with nonce %d is not credited yet: %w", ErrOutcomeUnknown, w.Nonce, ctx.Err())
 }

@@ -47,6 +47,7 @@ A few terms recur:
 - [failover-at-full-load.md](failover-at-full-load.md): A new leader gets the backlog at a pace, and a restart reads old
   copies only after the elections.
 - [absent-follower.md](absent-follower.md): A seal waits for a slow failover, so no block closes early in case of one.
+- [one-way-to-an-unknown-outcome.md](one-way-to-an-unknown-outcome.md): Every kind of call stays unknown by one rule, and a tag in its fees tells a withdrawal from an equal one.
 - [lag.md](lag.md): Lag is measured by a ping that a chain answers only once it holds its legs. cutoff.md later lowered
   the limit.
 - [repeats.md](repeats.md): The signer caches recent Merkle trees for repeated requests. budgets.md later moved older

@@ -102,7 +102,7 @@ func (f *payoutFlags) unlessRepeated(err error) error {
 		"all the same, so go on only with %s", err, repeatFlags(*f.Nonce, f.Tag))}
 }
 
-// repeatFlags returns the flags that repeat a payout.
+// repeatFlags returns the flags that repeat a payout or a withdrawal.
 func repeatFlags(nonce, tag uint64) string {
 	if tag == 0 {
 		return fmt.Sprintf("--nonce %d", nonce)

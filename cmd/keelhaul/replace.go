@@ -45,6 +45,7 @@ type replaceTxsCmd struct {
 	Data  *hexData        `placeholder:"HEX" help:"Each new leg's call data (default: the original's)."`
 	Gas   uint64          `placeholder:"G" help:"Each new leg's gas limit (default: the original's, or with --data the lowest that is valid)."`
 	Tip   gweiAmount      `placeholder:"GWEI" help:"Pay exactly this on top of the base fee (default: what the network asks, and more than the original)."`
+	Alone bool            `help:"Send the key's legs even if they are only a part of their bundle, such as one side of a swap. --to implies this."`
 	limitFlags
 }
 
@@ -72,6 +73,9 @@ func (c *replaceTxsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if !c.Alone && c.To == nil {
+		return c.report(gateways.Renew(ctx, key, c.Tx.list(), options, c.change))
+	}
 	return c.report(gateways.Replace(ctx, key, c.Tx.list(), options, calls...))
 }
 
@@ -96,7 +100,7 @@ func (c *replaceTxsCmd) change(call *client.Call) {
 }
 
 var winnerTexts = map[client.Winner]string{
-	client.ReplacementWon: "The new transactions have landed, and the originals never can.",
+	client.ReplacementWon: "The new transactions have landed, and the key's originals never can.",
 	client.OriginalWon:    "The originals have landed, and the new transactions never can.",
 	client.OtherWon:       "Other transactions of the key have used the nonces.",
 	client.MixedWinners:   "The nonces have gone different ways.",

@@ -18,6 +18,7 @@ type userWithdrawCmd struct {
 	Chain string      `required:"" placeholder:"NAME" help:"The chain that has the ether."`
 	Key   string      `required:"" env:"KEELHAUL_PRIVATE_KEY" placeholder:"HEX" help:"The private key of the account."`
 	Nonce *uint64     `placeholder:"N" help:"The transaction's nonce (default: the next). With it, the command withdraws once however often it is run."`
+	Tag   uint64      `placeholder:"N" help:"With --nonce, the tag that an earlier run has printed. It tells that run's withdrawal from an equal one."`
 	Wait  bool        `help:"Wait until the ether is in the ledger."`
 	JSON  bool        `help:"Print the result as JSON: {txHash, nonce, amount, credited, status, receipt}."`
 	nodeFlags
@@ -30,12 +31,12 @@ func (c *userWithdrawCmd) Run(ctx context.Context) error {
 	}
 	gateways, err := c.dial(ctx)
 	if err != nil {
-		return c.failure(err, nil)
+		return c.failure(err, client.Withdrawal{})
 	}
 	chain := spellingIn(gateways.Network(), c.Chain)
-	w, err := gateways.Withdraw(ctx, key, client.WithdrawOptions{Chain: chain, Amount: c.Ether.wei.ToBig(), Nonce: c.Nonce})
+	w, err := gateways.Withdraw(ctx, key, client.WithdrawOptions{Chain: chain, Amount: c.Ether.wei.ToBig(), Nonce: c.Nonce, Tag: c.Tag})
 	if err != nil {
-		return c.failure(err, &w.Nonce)
+		return c.failure(err, w)
 	}
 	if !c.JSON {
 		fmt.Printf("The withdrawal of %s ether from %s has nonce %d, and is the transaction %s.\n", inEther(w.Amount), chain, w.Nonce, w.TxHash)
@@ -52,7 +53,7 @@ func (c *userWithdrawCmd) Run(ctx context.Context) error {
 		} else if errors.Is(err, client.ErrWithdrawalHeld) {
 			return promisedError{fmt.Errorf("only %s of %s ether are credited: %w", inEther(w.Credited), inEther(w.Amount), err)}
 		} else if err != nil {
-			return promisedError{fmt.Errorf("%w\nTo go on, repeat this command with --nonce %d", err, w.Nonce)}
+			return promisedError{fmt.Errorf("%w\nTo go on, repeat this command with %s", err, repeatFlags(w.Nonce, w.Tag))}
 		}
 	}
 	switch {
@@ -62,7 +63,7 @@ func (c *userWithdrawCmd) Run(ctx context.Context) error {
 			"status": w.Status, "receipt": w.Receipt,
 		})
 		if err != nil {
-			return promisedError{fmt.Errorf("%w\nThe withdrawal is made. To see it again, repeat this command with --nonce %d", err, w.Nonce)}
+			return promisedError{fmt.Errorf("%w\nThe withdrawal is made. To see it again, repeat this command with %s", err, repeatFlags(w.Nonce, w.Tag))}
 		}
 	case w.Status == client.WithdrawalCredited:
 		fmt.Printf("The ledger has credited it to %s. keelhaul payout takes it to any chain.\n", crypto.PubkeyToAddress(key.PublicKey))
@@ -71,13 +72,14 @@ func (c *userWithdrawCmd) Run(ctx context.Context) error {
 }
 
 // failure returns the error of a run that has got no promise. It is a promisedError if the withdrawal may be made all the same.
-func (c *userWithdrawCmd) failure(err error, nonce *uint64) error {
+func (c *userWithdrawCmd) failure(err error, w client.Withdrawal) error {
 	if c.Nonce != nil {
-		nonce = c.Nonce
+		w.Nonce, w.Tag = *c.Nonce, c.Tag
 	}
-	isRuledOut := errors.Is(err, client.ErrNonceTooLow) || errors.Is(err, client.ErrMalformed)
+	isRuledOut := (errors.Is(err, client.ErrNonceTooLow) || errors.Is(err, client.ErrMalformed)) && !saysNothingOfRequest(err)
 	if errors.Is(err, client.ErrOutcomeUnknown) || (c.Nonce != nil && !isRuledOut) {
-		return promisedError{fmt.Errorf("%w\nA withdrawal with nonce %d may be made all the same, so go on only with --nonce %[2]d", err, *nonce)}
+		return promisedError{fmt.Errorf("%w\nA withdrawal with nonce %d may be made all the same, so go on only with %s",
+			err, w.Nonce, repeatFlags(w.Nonce, w.Tag))}
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import { Gateways } from './gateways.js'
 import { type AccountStatement, accountStatement, type OpenPromises, openPromises, type TransactionStatus, transactionStatus } from './history.js'
 import { type Access, parseUrl, sharedAccess } from './link.js'
 import type { Network, Slot } from './network.js'
+import { UnknownCalls } from './outcome.js'
 import { Turns } from './pacing.js'
 import { Payer, type Payout, type PayoutOptions, type Payouts } from './payout.js'
 import { Pipeline } from './pipeline.js'
@@ -16,7 +17,7 @@ import type { Call, SendOptions } from './sign.js'
 import { reportSplit, type Split } from './split.js'
 import type { Receipt } from './receipt.js'
 import { SettlementRecord } from './record.js'
-import { type Replacement, Replacer, watchOf } from './replace.js'
+import { type Replacement, replacerOf, watchOf } from './replace.js'
 import { type ResultsFilter, type ResultsUpdate, watchResults } from './result-stream.js'
 import type { NewReceipt } from './results.js'
 import { type SequencedFilter, sequenced } from './sequenced.js'
@@ -103,6 +104,10 @@ export type KeelhaulActions = {
    * and several versions with one nonce. `send` tells them to its `onSigned`. A call without a `tip` outbids them by a wei
    * if its `maxGasPrice` allows, which takes it past an original that waits on the same connection.
    *
+   * Without `calls`, no part of a bundle is sent alone, unless the rest has landed. So the error is `malformed` if another sender's
+   * leg is given, if the promise of bound legs has others that have not landed, or if nothing tells what a single bound leg is bound
+   * to. Bound legs are bound again, and keep their beneficiary and penalty as far as this client or their promise tells those.
+   *
    * A promise cannot be withdrawn, so originals that have one win unless it breaks. This returns only if the new
    * transactions have won. Otherwise it throws a `NotReplacedError`: with `already_included` if an original has landed, and
    * with `outcome_unknown` if the new ones may still land after a minute, or once `signal` aborts. After that error, do not
@@ -154,13 +159,13 @@ export type KeelhaulActions = {
   getPayouts(parameters: { address: Address }): Promise<Payouts>
   /**
    * Takes ether off a chain, to the account's balance in the ledger, from which `payout` takes it to any chain. It returns once
-   * the transaction has a promise. After `outcome_unknown`, repeat the call with the error's `expectedNonce` as its `nonce`.
-   * No `send` of the account may be open on that chain meanwhile.
+   * the transaction has a promise. After `outcome_unknown`, repeat the call with the error's `expectedNonce` as its `nonce`, and
+   * with its `tag`. No `send` of the account may be open on that chain meanwhile.
    */
   withdraw(parameters: WithdrawOptions & { account?: LocalAccount }): Promise<Withdrawal>
   /**
    * Waits, also through outages, until the ledger has credited a withdrawal, and claims its promise if the record lacks that.
-   * It throws `outcome_unknown` if the transaction has missed its block, and `unsupported` if the withdrawal is `held`.
+   * It throws `outcome_unknown` if the transaction has missed its block or the wait ends without a finding, and `unsupported` if the withdrawal is `held`.
    */
   waitForWithdrawal(parameters: { withdrawal: Withdrawal; signal?: AbortSignal }): Promise<Withdrawal>
   /** Returns an address's withdrawals in a chain's final blocks, and how much can leave that chain. */
@@ -223,11 +228,11 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       if (account?.type !== 'local') throw new KeelhaulError('malformed', advice)
       return account
     }
-    const services = { pool, gateways, fees, record }
-    const withdrawer = new Withdrawer({ ...services, recordPool })
-    const replacerOf = async (txs: readonly Hex[], account: LocalAccount | undefined) =>
-      new Replacer(services, localAccount(account, 'cancel and replace need a local account'), await watchOf(services, txs))
     const findPromise = (hash: Hash) => readHistory(() => transactionStatus(pool, gateways, hash))
+    const services = { pool, gateways, fees, record, findPromise, unknown: new UnknownCalls<number>() }
+    const withdrawer = new Withdrawer({ ...services, recordPool })
+    const replacer = (txs: readonly Hex[], account: LocalAccount | undefined) =>
+      replacerOf(services, localAccount(account, 'cancel and replace need a local account'), txs)
     const keelhaul: KeelhaulActions = {
       getNetwork: () => gateways.network(),
       getSlots: () => slotReads.take(() => gateways.slots()),
@@ -240,11 +245,11 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
         return pipeline.send(calls, options)
       }),
       cancel: withReason(
-        async ({ txs, account, maxGasPrice, signal }) => (await replacerOf(txs, account)).cancel(maxGasPrice, signal),
+        async ({ txs, account, maxGasPrice, signal }) => (await replacer(txs, account)).cancel(maxGasPrice, signal),
         ['txs', 'account', 'maxGasPrice', 'signal'],
       ),
       replace: withReason(async ({ txs, account, calls, signal, ...options }) =>
-        (await replacerOf(txs, account)).replace(calls, options, signal),
+        (await replacer(txs, account)).replace(calls, options, signal),
       ),
       getFates: withReason(async ({ txs }) => {
         const watch = await watchOf(services, txs)
@@ -269,7 +274,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       getPayouts: withReason(({ address }) => payer.payouts(address), ['address']),
       withdraw: withReason(
         ({ account, ...options }) => withdrawer.withdraw(localAccount(account, 'withdraw needs a local account; any other can send withdrawalCall'), options),
-        ['account', 'chain', 'amount', 'nonce'],
+        ['account', 'chain', 'amount', 'nonce', 'tag'],
       ),
       waitForWithdrawal: withReason((p) => withdrawer.wait(p.withdrawal, p.signal), ['withdrawal', 'signal']),
       getWithdrawals: withReason(({ chain, address }) => withdrawer.list(chain, address), ['chain', 'address']),

@@ -66,10 +66,16 @@ function pack(legs: { from: Address; tx: TransactionSerializable }[], options: O
 
 /** Reports whether a signed transaction is bound. One that cannot be decoded is not, and a gateway says what is wrong. */
 export function isBound(tx: Hex): boolean {
+  return bindingOf(tx) !== undefined
+}
+
+/** Returns the hash of the bundle to which a signed transaction is bound, if it is. */
+export function bindingOf(tx: Hex): Hash | undefined {
   try {
-    return parseTransaction(tx).accessList?.some(isBinding) ?? false
+    const binding = parseTransaction(tx).accessList?.find(isBinding)
+    return binding && (binding.storageKeys[0] ?? zeroHash)
   } catch {
-    return false
+    return undefined
   }
 }
 

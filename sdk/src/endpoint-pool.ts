@@ -1,8 +1,9 @@
 import { type Client, type Hex, sha256, stringToBytes } from 'viem'
-import { InvalidReceiptError, isBusy, isForGood, isReason, isWrongRequest, KeelhaulError, NetworkReplacedError, type Reason } from './errors.js'
+import { InvalidReceiptError, isBusy, isForgotten, isForGood, isReason, isWrongRequest, KeelhaulError, NetworkReplacedError, type Reason } from './errors.js'
 import { Return, Silences } from './failover.js'
 import { isFitAgain, Limps } from './limp.js'
 import { type Access, Link, sharedAccess } from './link.js'
+import { isOfOlderRelease } from './outcome.js'
 import { Overflow } from './overflow.js'
 import { pacer, sleep, Turns } from './pacing.js'
 import { attemptTimeoutMs, post, StatusError, type Urgency } from './post.js'
@@ -55,7 +56,7 @@ export class RpcCall<T> {
   rejection?: Error
   /** Is set if the call asks for a promise. */
   requestId?: () => Hex
-  /** The error is one node's objection to the whole message, such as to its API key. That says nothing of the call. */
+  /** The error is one node's objection to the whole message, such as to its API key, or to a field that its release lacks. That says nothing of the call. */
   isTurnedAway = false
   /** The call asks for a promise for transactions that were never sent before. */
   isNew = false
@@ -246,7 +247,7 @@ export class EndpointPool {
   private dropHopeless<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
     const rest: RpcCall<T>[] = []
     for (const call of calls) {
-      const keepsError = (isReason(call.outcome.error, 'pruned') || call.isTurnedAway) && !call.mayHaveRun
+      const keepsError = (isForgotten(call.outcome.error) || call.isTurnedAway) && !call.mayHaveRun
       if (this.links.some((link) => !call.ruledOut.has(link))) rest.push(call)
       else if (!keepsError) giveUp(method, call)
     }
@@ -270,7 +271,7 @@ function isAnswered<T>({ outcome, isTurnedAway }: RpcCall<T>): boolean {
 
 /** Reports whether a call's latest attempt failed because of its node, and not because it was refused. */
 function mayDoBetterElsewhere<T>(call: RpcCall<T>): boolean {
-  return !isAnswered(call) || isReason(call.outcome.error, 'unavailable', 'outcome_unknown', 'pruned')
+  return !isAnswered(call) || isReason(call.outcome.error, 'unavailable', 'outcome_unknown') || isForgotten(call.outcome.error)
 }
 
 /** Sets the error of a call that got no conclusive answer. */
@@ -296,13 +297,13 @@ function toSendAgain<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
       if (hadNoPromise) call.outcome = { error: new KeelhaulError('expired', "expired: the request's limits have passed") }
       if (hadNoPromise || call.isRuledOutBy(error)) continue
     }
-    call.wasPruned ||= isReason(error, 'pruned')
+    call.wasPruned ||= isForgotten(error)
     // Browsers do not tell whether a request that failed had been sent.
     const unanswered = !isRefusal(error) || isReason(error, 'outcome_unknown')
     // These refusals come before anyone has looked for an earlier copy.
     const mayHideCopy = (isBusy(error) || isReason(error, 'unavailable')) && mayResendUnseen()
     call.mayHaveRun ||= (unanswered || mayHideCopy) && method.writes === true
-    const nodeFailed = unanswered || call.isTurnedAway || isReason(error, 'unavailable', 'pruned')
+    const nodeFailed = unanswered || call.isTurnedAway || isReason(error, 'unavailable') || isForgotten(error)
     // The cause of a refusal may pass before an earlier attempt arrives. Whether a nonce that is too low stays so is
     // for `explainSpentNonce` to find out.
     const stillUnknown = call.mayHaveRun && !call.isRuledOutBy(error)
@@ -343,9 +344,9 @@ async function send<T>(link: Link, method: Method, calls: RpcCall<T>[], isRetry:
     } catch (error) {
       call.outcome = { error: error as Error }
       if (error instanceof InvalidReceiptError || error instanceof NetworkReplacedError) call.rejection = error
-      call.isTurnedAway = isWholeRefusal && isWrongRequest(error)
+      call.isTurnedAway = (isWholeRefusal && isWrongRequest(error)) || isOfOlderRelease(error)
       if (call.isTurnedAway) Object.assign(error as KeelhaulError, { turnedAway: true })
-      const wouldRepeat = call.isTurnedAway || error instanceof InvalidReceiptError || isReason(error, 'pruned')
+      const wouldRepeat = call.isTurnedAway || error instanceof InvalidReceiptError || isForgotten(error)
       if (wouldRepeat) call.ruledOut.add(link)
     }
     await pace()

@@ -36,9 +36,9 @@ export class KeelhaulError extends Error {
   declare leg?: number
   /** What its contract returns. viem's `decodeErrorResult` reads it. */
   declare revertData?: Hex
-  /** The `tag` with which to repeat a payout that has ended in `outcome_unknown`. */
+  /** The `tag` with which to repeat a payout or a withdrawal that has ended in `outcome_unknown`. */
   declare tag?: bigint
-  /** Set if the node has objected to the whole message, such as to its API key. The reason then says nothing of the call. */
+  /** Set if the node has objected to the whole message, such as to its API key, or to a field that its release lacks. The reason then says nothing of the call. */
   declare turnedAway?: boolean
   /** The request's signed transactions. After `outcome_unknown`, send them again with the same options. */
   declare txs?: readonly Hex[]
@@ -85,6 +85,11 @@ export function isTransient(error: unknown): boolean {
 /** Reports whether a request's error says that its limits have passed. */
 export function isOver(error: unknown): boolean {
   return error instanceof KeelhaulError && (error.limitsPassed === true || isReason(error, 'expired', 'promise_broken'))
+}
+
+/** Reports whether a node lacks the history that a call needs. That proves nothing about what the history held. */
+export function isForgotten(error: unknown): boolean {
+  return isReason(error, 'pruned', 'lost')
 }
 
 /** Reports whether an error is a refusal because of a node's load or its rate limit. */

@@ -2,7 +2,7 @@
 import { type Address, type Hash, type Hex, keccak256, parseTransaction, recoverTransactionAddress } from 'viem'
 import type { TransactionSerialized } from 'viem'
 import type { EndpointPool } from './endpoint-pool.js'
-import { isReason, KeelhaulError } from './errors.js'
+import { isForgotten, KeelhaulError } from './errors.js'
 import { chainById, type Network } from './network.js'
 import { parseQuantity } from './receipt.js'
 
@@ -82,7 +82,7 @@ export class FateWatch {
       try {
         if (!winner && (await blockOf(this.pool, use.chain, hash)) !== null) winner = hash
       } catch (error) {
-        if (!isReason(error, 'pruned')) throw error
+        if (!isForgotten(error)) throw error
         isPruned = true
       }
     }

@@ -77,18 +77,28 @@ export class Fees {
  * How many pairs of tip and fee cap `uniqueFees` chooses from. It must not grow with the base fee, which a gateway
  * states: if that overstates it, a call with a tip overpays by up to this many wei a gas.
  */
-const feeChoices = 1n << 24n
+export const feeChoices = 1n << 24n
+
+/** Returns a random number below `limit`. */
+export function randomBelow(limit: bigint): bigint {
+  return (crypto.getRandomValues(new BigUint64Array(1))[0] as bigint) % limit
+}
+
+/** Returns which of the `feeChoices` a tip and a fee cap are, at whatever price. */
+export function tagOf(tip: bigint, feeCap: bigint): bigint {
+  return (tip + feeCap) % feeChoices
+}
 
 /**
  * Returns a tip and a fee cap, chosen at random from those that pay exactly `price`. A nonce is used again after a
  * broken promise or an unknown outcome. Without the random choice, an equal call would then be the very same
- * transaction, and one payment would be confirmed for two requests.
+ * transaction, and one payment would be confirmed for two requests. With a `tag`, they are those of which `tagOf` gives that.
  */
-export function uniqueFees(price: bigint, chain: Rollup) {
+export function uniqueFees(price: bigint, chain: Rollup, tag = randomBelow(feeChoices)) {
   const baseFee = headerBaseFee(chain)
   if (price < baseFee) return { maxFeePerGas: price, maxPriorityFeePerGas: 0n } // It will be refused.
   const tip = price - baseFee
-  const spare = (crypto.getRandomValues(new BigUint64Array(1))[0] as bigint) % feeChoices
+  const spare = (feeChoices + tag - tagOf(tip, price)) % feeChoices
   // The cap keeps a higher tip from being paid.
   if (baseFee >= feeChoices) return { maxFeePerGas: price, maxPriorityFeePerGas: tip + spare }
   // There are too few tips to choose from. A higher cap is not paid either, but the balance must cover it.

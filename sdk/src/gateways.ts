@@ -7,7 +7,6 @@ import { callTimeoutMs, type EndpointPool, type Listing, type Outcome, RpcCall }
 import {
   asKeelhaulError,
   InvalidReceiptError,
-  isForGood,
   isOver,
   isReason,
   KeelhaulError,
@@ -16,7 +15,8 @@ import {
 } from './errors.js'
 import { estimateCalls, type Unestimated } from './estimate.js'
 import { chainById, isSameNetwork, type Network, parseNetwork, parseSlot, type Slot, withChainsOf } from './network.js'
-import { haveSameLimits, type Options, type Request, unmetOption } from './options.js'
+import { haveSameCover, haveSameLimits, type Options, type Request, unmetOption } from './options.js'
+import { asUnknown } from './outcome.js'
 import { hashBatch, parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
 import { type NewReceipt, parseResults } from './results.js'
 import { Turns } from './pacing.js'
@@ -119,7 +119,7 @@ export class Gateways {
           return receipt
         }
         const call = new RpcCall([{ ...sent, acceptLowerPenalty: true }], accept, earlier !== undefined)
-        call.isRuledOutBy = (error) => isForGood(error) || rulesOutRequest(error, this.known as Network, request.txs, copies)
+        call.isRuledOutBy = (error) => rulesOutRequest(error, this.known as Network, request.txs, copies)
         call.isNew = areNew
         call.requestId = () => requestIdOf(request.txs.map((tx) => keccak256(tx)), request.salt)
         return { request, copies, call }
@@ -132,7 +132,7 @@ export class Gateways {
     const method = { name: 'keelhaul_promise', writes: true, mayRunLate: true, urgent: true, turns: this.turns }
     await this.pool.batch(method, calls)
     const isForgotten = (call: RpcCall<Receipt>) =>
-      call.wasPruned && isReason(call.outcome.error, 'pruned', 'outcome_unknown', 'unavailable')
+      call.wasPruned && isReason(call.outcome.error, 'pruned', 'lost', 'outcome_unknown', 'unavailable')
     const needsLookup = (call: RpcCall<Receipt>) =>
       (isReason(call.outcome.error, 'nonce_too_low') || isForgotten(call)) && (call.mayHaveRun || !areNew)
     const explainErrors = async () => {
@@ -159,11 +159,16 @@ export class Gateways {
     return calls.map((call) => call.outcome)
   }
 
+  /** Returns the options with which this client has sent a request that has ended in an error, if it remembers them. */
+  sentOptions(request: Request): Options | undefined {
+    return (this.refusedBundles.find(request) ?? this.unresolved.find(request))?.sent
+  }
+
   /** Returns how a request is sent. If an earlier call with the same options is remembered, it keeps that one's limits. */
   private async planCopies(request: TimedRequest, earlier: SentCopies | undefined, isNew: boolean): Promise<SentCopies> {
     const { txs, calledMs, sender: _, absolute, ...asked } = request
     const repeated = asRepeatOf(earlier ?? this.refusedBundles.find(request), asked)
-    if (repeated) return repeated
+    if (repeated) return { ...repeated, haveOtherTerms: earlier && (earlier.haveOtherTerms || !haveSameCover(earlier.sent, asked)) }
     const chainIds = txs.map(chainIdOf)
     const wanted = absolute ?? (await this.absolute(asked, calledMs, chainIds))
     const naming = { chainIds, isDated: isNew || !hasFixedEnd(asked) }
@@ -194,9 +199,7 @@ export class Gateways {
     const { reason, message } = asKeelhaulError(cause)
     const { txs, calledMs: _called, sender: _sender, absolute, ...asked } = request
     const earlier = this.unresolved.find(request)
-    const error = earlier
-      ? new KeelhaulError('outcome_unknown', `outcome_unknown: the request could not be sent again: ${cause}`)
-      : new KeelhaulError(reason, message)
+    const error = earlier ? asUnknown(String(cause)) : new KeelhaulError(reason, message)
     return Object.assign(error, { cause, txs, options: asRepeatOf(earlier, asked)?.sent ?? absolute ?? asked })
   }
 

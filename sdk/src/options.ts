@@ -167,6 +167,11 @@ export function haveSameLimits(a: Options, b: Options): boolean {
   return limits(a) === limits(b)
 }
 
+/** Reports whether two options name the same beneficiary and penalties. */
+export function haveSameCover(a: Options, b: Options): boolean {
+  return a.beneficiary?.toLowerCase() === b.beneficiary?.toLowerCase() && a.penalty === b.penalty && a.minPenalty === b.minPenalty
+}
+
 /** Describes an option that a promise does not meet, if there is one. */
 export function unmetOption(network: Network, { penalty, legs }: Statement, options: Options): string | undefined {
   const { minPenalty = 0n, blocks = [], expiresAtMs } = options

@@ -1,8 +1,9 @@
 import { type Address, type Hash, hashStruct, type Hex, isAddressEqual, type LocalAccount } from 'viem'
 import { callTimeoutMs, type EndpointPool, RpcCall } from './endpoint-pool.js'
-import { isForGood, isReason, isTransient, KeelhaulError } from './errors.js'
+import { isReason, isTransient, KeelhaulError } from './errors.js'
 import type { Gateways } from './gateways.js'
 import type { Network } from './network.js'
+import { asUnknown, type Repeatable, rulesOutCopies, UndecidableError, UnknownCalls, untagged, withBigints } from './outcome.js'
 import { sleep, Turns } from './pacing.js'
 import type { Wire } from './receipt.js'
 
@@ -29,7 +30,7 @@ export type PayoutOptions = {
   amount?: bigint
   /** Makes the call safe to repeat, since only one payout can have it. @default the next */
   nonce?: bigint | number
-  /** Beside `nonce`, that of the error which is repeated. Without it, an equal payout of another call counts too. */
+  /** Beside `nonce`, that of the error which is repeated. Without it, an equal payout of another client counts too. */
   tag?: bigint
 }
 
@@ -66,13 +67,14 @@ export type Payouts = {
 /** A result of `keelhaul_getPayouts`. */
 type LedgerAccount = Payouts & { hasUsed: (nonce: bigint) => boolean }
 
+/** Where an attempt has sent a payout. `chain` is unknown to a wait. */
+type Sent = { chain?: string; to: Address }
+
 /** Moves ether from the ledger to the chains. */
 export class Payer {
   private readonly turns = new Turns(4)
-  /** The end of the last call of each account that has calls without a nonce under way. */
-  private readonly lastCalls = new Map<Address, Promise<unknown>>()
-  /** The nonces of each account's payouts that have ended in `outcome_unknown`, and are not settled since. */
-  private readonly unresolved = new Set<`${Address} ${bigint}`>()
+  /** A chain that has closed never opens again. */
+  private readonly unknown = new UnknownCalls<Sent>(['unknown_chain'])
 
   constructor(
     private readonly record: EndpointPool,
@@ -95,30 +97,22 @@ export class Payer {
     const { nonce = 0n } = options
     if (!(typeof nonce === 'bigint' || Number.isSafeInteger(nonce)) || typeof (options.amount ?? 0n) !== 'bigint')
       throw new KeelhaulError('malformed', 'malformed: amount is a bigint, and nonce a whole number')
-    if (options.nonce !== undefined) return this.repeatable(signer, options, BigInt(nonce))
-    const pay = () => this.payOut(signer, options)
-    const call = this.lastCalls.get(signer.address)?.then(pay, pay) ?? pay()
-    this.lastCalls.set(signer.address, call)
-    return call.finally(() => this.lastCalls.get(signer.address) === call && this.lastCalls.delete(signer.address))
+    const isRepeat = options.nonce !== undefined
+    const { chain, amount, to = signer.address } = options
+    const fits = ({ sent, amount: earlier }: Repeatable<Sent>) =>
+      !!sent && (sent.chain ?? chain) === chain && sent.to.toLowerCase() === String(to).toLowerCase() && (amount ?? earlier) === earlier
+    return this.unknown.inTurn(`${signer.address} ${options.nonce}`, () => {
+      const tag = isRepeat ? options.tag : BigInt(Math.floor(Math.random() * Number.MAX_SAFE_INTEGER)) + 1n
+      const fresh = { account: signer.address, nonce: BigInt(nonce), tag, amount }
+      const call = isRepeat ? this.unknown.recall(fresh, fits) : fresh
+      return this.unknown.attempt(call, () => this.payOut(signer, { ...options, tag: call.tag }, call))
+    })
   }
 
-  /** Makes a payout whose nonce is given. A failure leaves an unknown outcome unknown, unless it rules out every copy. */
-  private async repeatable(signer: LocalAccount, options: PayoutOptions, nonce: bigint): Promise<Payout> {
-    const id = `${signer.address} ${nonce}` as const
-    try {
-      const payout = await this.payOut(signer, options)
-      this.unresolved.delete(id)
-      return payout
-    } catch (cause) {
-      if (!this.unresolved.has(id) || rulesOutPayout(cause) || isReason(cause, 'outcome_unknown')) throw cause
-      const error = new KeelhaulError('outcome_unknown', `outcome_unknown: the payout could not be sent again: ${cause}`, { cause })
-      throw Object.assign(error, { expectedNonce: Number(nonce), tag: options.tag })
-    }
-  }
-
-  private async payOut(signer: LocalAccount, options: PayoutOptions): Promise<Payout> {
+  /** Makes one attempt of a call, and notes there what it sends. */
+  private async payOut(signer: LocalAccount, options: PayoutOptions, call: Repeatable<Sent>): Promise<Payout> {
     const account = await this.account(signer.address)
-    const { to = signer.address } = options
+    const { to = signer.address, tag } = options
     const nonce = BigInt(options.nonce ?? account.nonce)
     const find = (network: Network) => [...network.chains, ...(network.removedChains ?? [])].find(({ name }) => name === options.chain)
     const network = await this.gateways.network((network) => !!find(network))
@@ -128,7 +122,7 @@ export class Payer {
       const earlier = await this.find(signer.address, account, nonce)
       const isEqual = earlier.chainId === chain.chainId && isAddressEqual(earlier.to, to) && earlier.amount === (options.amount ?? earlier.amount)
       if (!isEqual || !isOfCall(earlier, options.tag)) throw nonceIsTaken(nonce)
-      if (options.tag && !earlier.tag && !earlier.tagLost) throw new UntaggedError(nonce, options.tag)
+      if (options.tag && !earlier.tag && !earlier.tagLost) throw untagged(nonce)
       return earlier
     }
     if (account.hasUsed(nonce)) return repeated(account)
@@ -139,32 +133,26 @@ export class Payer {
     const message = { account: signer.address, nonce, chainId: chain.chainId, to, amount }
     const domain = { name: 'Keelhaul', version: '1', chainId: network.domain.chainId, salt: network.domain.salt }
     const signature = await signer.signTypedData({ domain, types, primaryType: 'Payout', message })
-    const isNew = options.nonce === undefined
-    const tag = isNew ? BigInt(Math.floor(Math.random() * Number.MAX_SAFE_INTEGER)) + 1n : options.tag
+    const wasSent = call.sent !== undefined
+    Object.assign(call, { nonce, amount, sent: { chain: chain.name, to } })
     try {
-      await this.send({ ...message, signature }, tag)
+      await this.send({ ...message, signature }, tag, wasSent)
     } catch (error) {
       if (options.nonce === undefined || (!tag && options.amount !== undefined) || !isReason(error, 'nonce_too_low')) throw error
       const now = await this.account(signer.address).catch(() => undefined) // Another copy may just have arrived.
       if (now?.hasUsed(nonce)) return repeated(now)
-      const unknown = new KeelhaulError('outcome_unknown', `outcome_unknown: a payout has nonce ${nonce}, and cannot be read now`)
-      throw Object.assign(unknown, { expectedNonce: Number(nonce), tag })
+      throw new KeelhaulError('outcome_unknown', `outcome_unknown: a payout has nonce ${nonce}, and cannot be read now`)
     }
     return { hash: hashStruct({ types, primaryType: 'Payout', data: message }), ...message, status: 'pending', ...(tag ? { tag } : {}) }
   }
 
   /** Sends a signed payout. With a tag, an equal payout of another call does not count as this one. */
-  private async send(order: { account: Address; nonce: bigint; signature: Hex }, tag: bigint | undefined) {
-    const id = `${order.account} ${order.nonce}` as const
+  private async send(order: { account: Address; nonce: bigint; signature: Hex }, tag: bigint | undefined, wasSent: boolean) {
     const mayRepeat = true
-    const call = new RpcCall([order, mayRepeat, ...(tag ? [tag] : [])], () => {}, this.unresolved.has(id))
-    call.isRuledOutBy = rulesOutPayout
+    const call = new RpcCall([order, mayRepeat, ...(tag ? [tag] : [])], () => {}, wasSent)
+    call.isRuledOutBy = (error) => rulesOutCopies(error, 'unknown_chain')
     await this.turns.take(() => this.record.batch({ name: 'keelhaul_payout', writes: true }, [call]))
     const { error } = call.outcome
-    if (isReason(error, 'outcome_unknown')) {
-      this.unresolved.add(id)
-      Object.assign(error, { expectedNonce: Number(order.nonce), tag })
-    }
     if (error) throw isReason(error, 'already_known') ? nonceIsTaken(order.nonce) : error
   }
 
@@ -178,26 +166,34 @@ export class Payer {
 
   async wait(given: Payout, signal?: AbortSignal): Promise<Payout> {
     const payout = withBigints(given, 'tag', 'nonce', 'chainId')
+    const { account, nonce, tag, amount, to } = payout
+    return this.unknown.wait({ account, nonce, tag, amount, sent: { to } }, signal, () => this.untilSpendable(payout, signal))
+  }
+
+  private async untilSpendable(payout: Payout, signal?: AbortSignal): Promise<Payout> {
     for (let lackedMs = 0; ; await sleep(pollIntervalMs)) {
       signal?.throwIfAborted()
       if (lackedMs > callTimeoutMs) {
         const message = `outcome_unknown: payout ${payout.nonce} is not in the record; make a new client, and repeat it with that nonce`
-        throw Object.assign(new KeelhaulError('outcome_unknown', message), { expectedNonce: Number(payout.nonce) })
+        throw new KeelhaulError('outcome_unknown', message)
       }
+      let mayBeFinding = false // Any other error says nothing of the payout.
       try {
         const account = await this.account(payout.account)
+        mayBeFinding = true
         if (!account.hasUsed(payout.nonce)) {
           lackedMs += pollIntervalMs
           continue
         }
         const found = await this.find(payout.account, account, payout.nonce)
         if (!isCopy(found, payout)) throw nonceIsTaken(payout.nonce)
-        if (payout.tag && !found.tag && !found.tagLost) throw new UntaggedError(payout.nonce, payout.tag)
+        if (payout.tag && !found.tag && !found.tagLost) throw untagged(payout.nonce)
         if (found.status === 'returned')
           throw new KeelhaulError('unknown_chain', "unknown_chain: the payout's chain has closed, so the amount is back in the ledger")
+        mayBeFinding = false
         if (await this.isSpendable(found)) return found
       } catch (error) {
-        if (!isTransient(error) || error instanceof UntaggedError) throw error
+        if (!isTransient(error) || error instanceof UndecidableError) throw mayBeFinding ? error : asUnknown(error)
       }
     }
   }
@@ -218,24 +214,6 @@ export class Payer {
   }
 }
 
-/** Returns a copy in which the named members are bigints. JSON has none, so they may come back as numbers or strings. */
-function withBigints<T extends object>(given: T, ...names: (keyof T & string)[]): T {
-  const copy = { ...given }
-  for (const name of names) {
-    const value: unknown = given[name] ?? undefined
-    if (value === undefined) continue
-    const isExact = typeof value === 'bigint' || typeof value === 'string' || Number.isSafeInteger(value)
-    if (!isExact || !/^(\d+|0x[\da-f]+)$/i.test(String(value))) throw new KeelhaulError('malformed', `malformed: ${name} is a whole number`)
-    Object.assign(copy, { [name]: BigInt(String(value)) })
-  }
-  return copy
-}
-
-/** Reports whether an error shows that no copy of a payout can be made. A chain that has closed never opens again. */
-function rulesOutPayout(error: unknown): boolean {
-  return isForGood(error) || isReason(error, 'unknown_chain')
-}
-
 /** Reports whether a payout in the record is a copy of one that was sent. A repeat for the whole balance may sign another amount. */
 function isCopy(found: Payout, sent: Payout): boolean {
   if (found.hash === sent.hash) return isOfCall(found, sent.tag)
@@ -245,15 +223,6 @@ function isCopy(found: Payout, sent: Payout): boolean {
 /** Reports whether the call with a tag may have made a payout. An untagged repeat of that call leaves no tag. */
 function isOfCall(payout: Payout, tag: bigint | undefined): boolean {
   return !tag || !payout.tag || payout.tag === tag
-}
-
-/** A call with a tag has found an equal payout with none. */
-class UntaggedError extends KeelhaulError {
-  constructor(nonce: bigint, tag: bigint) {
-    const finding = `an equal payout without a tag has nonce ${nonce}, and a further repeat will not tell whose it is`
-    super('outcome_unknown', `outcome_unknown: ${finding}; if you never repeated this payout without its tag, it was not made`)
-    Object.assign(this, { expectedNonce: Number(nonce), tag })
-  }
 }
 
 function nonceIsTaken(nonce: bigint): KeelhaulError {

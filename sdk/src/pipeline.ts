@@ -23,8 +23,8 @@ const maxDataBytes = 128 << 10
 /** How long the signing of a batch may take before it is blamed for an expiry. */
 const slowSigningMs = 2_000
 
-/** Makes a request take nonces that other transactions have. Its relative options count from `calledMs`. */
-type Replacing = { nonces: { nonce: number; rivals: Hex[] }[]; calledMs: number }
+/** Makes a request take given nonces, which other transactions may have. Its relative options count from `calledMs`. */
+type Replacing = { nonces: Pick<Draft, 'nonce' | 'rivals' | 'tag'>[]; calledMs: number }
 
 type Queued = {
   calls: readonly Call[]
@@ -193,6 +193,7 @@ export class Pipeline {
     for (const [i, draft] of drafts.entries()) {
       const replaced = queued.nonces?.[i]
       draft.rivals = replaced?.rivals
+      draft.tag = replaced?.tag
       draft.nonce = replaced?.nonce ?? (nonces.get(draft.chain.name) as number)
       nonces.set(draft.chain.name, draft.nonce + 1)
     }

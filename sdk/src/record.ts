@@ -1,5 +1,5 @@
 import type { Address, Hash, Hex } from 'viem'
-import { asKeelhaulError, isBusy, isTransient, isReason, KeelhaulError } from './errors.js'
+import { asKeelhaulError, isBusy, isForgotten, isTransient, isReason, KeelhaulError } from './errors.js'
 import { hashPromise, parseQuantity, parseStatement, type Receipt, type Wire } from './receipt.js'
 import { type EndpointPool, type Method, RpcCall } from './endpoint-pool.js'
 import type { Filter, Judged, Reading, Recorded, Verdict } from './events.js'
@@ -146,11 +146,11 @@ export class SettlementRecord {
       // A claim for an old promise is refused even if the promise is in the record. So the answer to a claim counts
       // only together with a verdict that was read after it.
       const { end } = wait.claim
-      // An operator could hide a promise by giving it a sequence number that was pruned long ago. So `pruned` is
+      // An operator could hide a promise by giving it a sequence number that was pruned or lost long ago. So such an error is
       // final only after the promise has been claimed, and the claim has had time to take effect.
       let pruned: unknown
       const verdict = await this.verdict(receipt, throwIfUnwanted, signal).catch((error) => {
-        if (!isReason(error, 'pruned')) return ignoreIfTransient(error)
+        if (!isForgotten(error)) return ignoreIfTransient(error)
         pruned = error
       })
       if (verdict?.status === 'honored' || verdict?.status === 'broken') return verdict

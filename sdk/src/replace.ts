@@ -1,6 +1,6 @@
 // Nothing can take a signed transaction back, but a chain uses each nonce once. So `cancel` and `replace` sign other
 // transactions with the same nonces, and report which ones a final block has. See journal/cancel-and-replace.md.
-import { type Hex, isAddressEqual, type LocalAccount, parseTransaction } from 'viem'
+import { type Hash, type Hex, isAddressEqual, type LocalAccount, parseTransaction } from 'viem'
 import { max } from './amounts.js'
 import { hasFixedEnd } from './blocks.js'
 import { bindingGas, isBound } from './bundle.js'
@@ -11,11 +11,14 @@ import { type Fate, FateWatch, type NonceUse, type Watched } from './fates.js'
 import type { Fees } from './fees.js'
 import { minGas } from './gas.js'
 import type { Gateways } from './gateways.js'
+import type { TransactionStatus } from './history.js'
 import { chainById } from './network.js'
+import { asUnknown, type Repeatable, type UnknownCalls } from './outcome.js'
 import { sleep } from './pacing.js'
 import { cloneCalls, Pipeline } from './pipeline.js'
 import { maxLegs, type Receipt } from './receipt.js'
 import type { SettlementRecord } from './record.js'
+import { partOfBundle, renewalOptions } from './renew.js'
 import { type Call, cloneSendOptions, type SendOptions } from './sign.js'
 import { chainIdOf } from './unresolved.js'
 
@@ -58,8 +61,28 @@ export class NotReplacedError extends KeelhaulError {
   }
 }
 
-/** The parts of a client that a `Replacer` uses. */
-type Services = { pool: EndpointPool; gateways: Gateways; fees: Fees; record: SettlementRecord }
+/** The parts of a client that a `Replacer` uses. `unknown` has the `performance.now()` at which each call's last attempt has ended. */
+type Services = {
+  pool: EndpointPool
+  gateways: Gateways
+  fees: Fees
+  record: SettlementRecord
+  findPromise: (hash: Hash) => Promise<TransactionStatus | null>
+  unknown: UnknownCalls<number>
+}
+
+/** Returns the replacer of an account's transactions. */
+export async function replacerOf(services: Services, account: LocalAccount, txs: readonly Hex[]): Promise<Replacer> {
+  const isRecent = ({ sent = 0 }: Repeatable<number>) => performance.now() - sent < timeoutMs
+  const isInDoubt = txs.some((tx) => services.unknown.recall(repeatableOf(account, tx), isRecent).isInDoubt)
+  const watch = await watchOf(services, txs).catch((error) => Promise.reject(isInDoubt ? asUnknown(error) : error))
+  return new Replacer(services, account, watch, isInDoubt)
+}
+
+function repeatableOf({ address }: LocalAccount, tx: Hex): Repeatable<number> {
+  const { chainId, nonce = 0 } = parseTransaction(tx)
+  return { account: `${chainId} ${address}`, nonce: BigInt(nonce) }
+}
 
 /** Returns a watch that has these transactions. */
 export async function watchOf({ pool, gateways }: Services, txs: readonly Hex[]): Promise<FateWatch> {
@@ -70,7 +93,7 @@ export async function watchOf({ pool, gateways }: Services, txs: readonly Hex[])
 }
 
 /** Does one call of `cancel` or `replace`. */
-export class Replacer {
+class Replacer {
   private readonly calledMs = performance.now()
   private readonly originals: readonly Watched[]
   /** For each of the account's nonces, the first original that has it. */
@@ -83,11 +106,12 @@ export class Replacer {
   /** The refusal of the latest request, with which that can be sent again. */
   private refusal: KeelhaulError | undefined
 
-  /** `watch` has the originals. */
+  /** `watch` has the originals. `isInDoubt` is set if the transactions of an earlier call with one of the nonces may still land. */
   constructor(
     private readonly services: Services,
     private readonly account: LocalAccount,
     private readonly watch: FateWatch,
+    private readonly isInDoubt: boolean,
   ) {
     this.originals = [...watch.all]
     for (const original of this.originals) {
@@ -103,7 +127,7 @@ export class Replacer {
     return this.run({ options: { bind: false }, mayBePartial: true }, signal)
   }
 
-  replace(given: readonly Call[] | undefined, options: SendOptions, signal: AbortSignal | undefined): Promise<Replacement> {
+  async replace(given: readonly Call[] | undefined, options: SendOptions, signal: AbortSignal | undefined): Promise<Replacement> {
     const calls = cloneCalls(given ?? this.targets.map(callOf))
     cloneSendOptions(options, calls)
     if (calls.length !== this.targets.length || calls.some(({ chain }, i) => chain !== this.targets[i]?.use.chain)) {
@@ -111,6 +135,17 @@ export class Replacer {
       throw new KeelhaulError('malformed', `malformed: ${advice}`)
     }
     this.calls = calls
+    const hasOtherSenders = this.originals.some(({ use }) => !isAddressEqual(use.sender, this.account.address))
+    try {
+      // The chains refuse only a nonce of the account, and not a bundle of which another sender's leg has landed.
+      if (hasOtherSenders) await this.watch.refresh()
+      if (hasOtherSenders && (!given || this.hasOthersLegLanded())) throw partOfBundle()
+      if (!given) options = await renewalOptions(this.services, this.account.address, this.targets.map(({ tx }) => tx), options)
+    } catch (error) {
+      // A leg that has landed matters more than the error. Any that is not looked up stays open.
+      if (!hasOtherSenders) await this.watch.refresh().catch(() => {})
+      return this.outcome(error)
+    }
     return this.run({ options, mayBePartial: false }, signal)
   }
 
@@ -188,7 +223,12 @@ export class Replacer {
 
   private winner(): Winner {
     const winners = new Set(this.targets.map(({ use }) => this.winnerOf(use)))
+    if (this.hasOthersLegLanded()) winners.add('original')
     return winners.has('open') ? 'open' : winners.size > 1 ? 'mixed' : ([...winners][0] as Winner)
+  }
+
+  private hasOthersLegLanded(): boolean {
+    return this.originals.some(({ use, fate }) => fate === 'landed' && !isAddressEqual(use.sender, this.account.address))
   }
 
   /** Reports whether a spent nonce keeps the calls from being sent, and no promise can still decide the others. */
@@ -209,6 +249,8 @@ export class Replacer {
     const advice = 'do not repeat those that have landed'
     if (result.winner === 'replacement') return result
     if (result.winner === 'open' && this.mayLand)
+      for (const { tx } of this.targets) this.services.unknown.note({ ...repeatableOf(this.account, tx), sent: performance.now() }, true)
+    if (result.winner === 'open' && (this.mayLand || (this.isInDoubt && !originals.includes('landed'))))
       throw error('outcome_unknown', `either the originals or the new transactions may still land (${failure})`)
     if (originals.includes('landed')) throw error('already_included', `of the given transactions, each is ${originals}; ${advice}`)
     if (result.winner === 'open') throw error(asKeelhaulError(failure).reason, `the originals may still land (${failure})`)

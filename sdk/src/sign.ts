@@ -3,7 +3,7 @@ import { type Address, type Hex, type LocalAccount, parseTransaction } from 'vie
 import { max, min } from './amounts.js'
 import { bindBundle, withBindingGas } from './bundle.js'
 import { KeelhaulError } from './errors.js'
-import { type Fees, mayPay, type Pricing, uniqueFees } from './fees.js'
+import { feeChoices, type Fees, mayPay, type Pricing, randomBelow, uniqueFees } from './fees.js'
 import { headerBaseFee, minGas } from './gas.js'
 import type { Gateways } from './gateways.js'
 import type { Network, Rollup } from './network.js'
@@ -47,8 +47,11 @@ export function cloneSendOptions({ bind, onSigned, ...rest }: SendOptions, calls
   return { options, onSigned, isBound: bind ?? (calls.length > 1 || options.beneficiary !== undefined) }
 }
 
-/** A call on its way to a signature. `gas` does not count a binding, `price` is that of the latest signature, and `rivals` are what it replaces. */
-export type Draft = { call: Call; chain: Rollup; gas: bigint; nonce: number; price: bigint; rivals?: Hex[] }
+/**
+ * A call on its way to a signature. `gas` does not count a binding, `price` is that of the latest signature, `rivals` are what it
+ * replaces, and a `tag` replaces the random choice of its fees.
+ */
+export type Draft = { call: Call; chain: Rollup; gas: bigint; nonce: number; price: bigint; rivals?: Hex[]; tag?: bigint }
 
 /** Returns the drafts of some calls, without their nonces and prices, and the network that has their chains. */
 export async function draftCalls(gateways: Gateways, calls: readonly Call[]) {
@@ -86,8 +89,8 @@ export async function signDrafts(account: LocalAccount, fees: Fees, request: Dra
 }
 
 /** Returns a draft's tip and fee cap. They are above those of its rivals, unless its call may not pay that. */
-function feesOf({ call, chain, price, rivals }: Draft) {
-  const fees = uniqueFees(price, chain)
+function feesOf({ call, chain, price, rivals, tag }: Draft) {
+  const fees = uniqueFees(price, chain, tag)
   if (!rivals) return fees
   let { maxFeePerGas, maxPriorityFeePerGas } = fees
   for (const rival of rivals.map((tx) => parseTransaction(tx))) {
@@ -95,7 +98,11 @@ function feesOf({ call, chain, price, rivals }: Draft) {
     maxPriorityFeePerGas = max(maxPriorityFeePerGas, (rival.maxPriorityFeePerGas ?? rival.gasPrice ?? 0n) + 1n)
   }
   const paid = min(maxFeePerGas, headerBaseFee(chain) + maxPriorityFeePerGas)
-  return mayPay(call, paid) ? { maxFeePerGas, maxPriorityFeePerGas } : fees
+  if (!mayPay(call, paid)) return fees
+  // The choice stays random, so that no two calls sign the same transaction.
+  if (paid === headerBaseFee(chain) + maxPriorityFeePerGas) maxFeePerGas += randomBelow(feeChoices)
+  else maxPriorityFeePerGas += randomBelow(min(feeChoices, max(1n, maxFeePerGas - maxPriorityFeePerGas + 1n)))
+  return { maxFeePerGas, maxPriorityFeePerGas }
 }
 
 /** Returns the penalty that each wei of a draft's price buys. */

@@ -4,12 +4,11 @@ import type { EndpointPool } from './endpoint-pool.js'
 import { isReason, KeelhaulError } from './errors.js'
 import { blockOf, hasHistorySince, isSpent, nonceOf } from './fates.js'
 import { chainById, type Network } from './network.js'
-import { haveSameLimits, type Options, type Request } from './options.js'
+import { haveSameCover, haveSameLimits, type Options, type Request } from './options.js'
+import { maxUnresolved, rulesOutCopies } from './outcome.js'
 import { sleep } from './pacing.js'
 import { requestId } from './receipt.js'
 
-/** How many such requests the client remembers: those of four full pipelines. */
-const maxUnresolved = 65_536
 const pollIntervalMs = 200
 const depositVault = '0x4b65656c6861756c000000000000000000000002'
 
@@ -36,6 +35,8 @@ export type SentCopies = {
   wanted: Options['blocks']
   /** An earlier call had other options, so its copies may expire later. */
   haveOtherLimits: boolean
+  /** An earlier call had another beneficiary or penalty, to which the senders may have consented. */
+  haveOtherTerms?: boolean
 }
 
 /** The latest requests that were added, with their copies. */
@@ -43,9 +44,10 @@ export class RecentRequests {
   private readonly ids = new Map<Hash, SentCopies>()
 
   add(request: Request, copies: SentCopies) {
-    const concurrent = this.find(request)
-    const differs = concurrent && (concurrent.haveOtherLimits || !haveSameLimits(concurrent.sent, copies.sent))
-    this.ids.set(idOf(request), differs ? { ...copies, haveOtherLimits: true } : copies)
+    const others = this.find(request) ?? copies
+    const haveOtherLimits = copies.haveOtherLimits || others.haveOtherLimits || !haveSameLimits(others.sent, copies.sent)
+    const haveOtherTerms = copies.haveOtherTerms || others.haveOtherTerms || !haveSameCover(others.sent, copies.sent)
+    this.ids.set(idOf(request), { ...copies, haveOtherLimits, haveOtherTerms })
     const [oldest] = this.ids.keys()
     if (oldest && this.ids.size > maxUnresolved) this.ids.delete(oldest)
   }
@@ -65,10 +67,14 @@ function idOf({ txs, salt }: Request): Hash {
 }
 
 /**
- * Reports whether a refusal rules out every copy of a request, although it may pass for another: a later limit may not
- * have expired, a chain may be added, and the leader may yet hear that a deposit is announced.
+ * Reports whether a refusal rules out every copy of a request. Some may pass for another: a later limit may not have expired, other
+ * terms may have the senders' consent, a chain may be added, and the leader may yet hear that a deposit is announced.
  */
 export function rulesOutRequest(error: Error, network: Network, txs: readonly Hex[], copies: SentCopies): boolean {
+  if (rulesOutCopies(error)) return true
+  if (error instanceof KeelhaulError && error.turnedAway) return false
+  // These come in place of `expired`, for ever.
+  if (isReason(error, 'unauthorized_beneficiary', 'bundle_required')) return !copies.haveOtherLimits && !copies.haveOtherTerms
   // A request gets such a `pruned`, and `promise_broken`, only in place of `expired`.
   if (isReason(error, 'pruned') && error.limitsPassed) return !copies.haveOtherLimits
   if (isReason(error, 'expired', 'promise_broken')) return !copies.haveOtherLimits

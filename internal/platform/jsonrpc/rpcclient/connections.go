@@ -18,6 +18,9 @@ const MaxIdleConnections = 256
 // HTTPClient holds the connections that every Transport shares.
 var HTTPClient = &http.Client{Transport: new(Connections), CheckRedirect: checkRedirect}
 
+// Dial opens each connection that has no TLS. A test may replace it, before any call, by memnet.Dial.
+var Dial = new(net.Dialer).DialContext
+
 // Connections is an http.RoundTripper that never has more connections to a server than it has had calls under way there
 // at once, and that makes no call wait for another. Its zero value is ready for use.
 //
@@ -76,7 +79,7 @@ func newTransport(ctx context.Context, proxy *url.URL) *http.Transport {
 		TLSClientConfig:     settings,
 		TLSHandshakeTimeout: 10 * time.Second,
 
-		DialContext:     duringCall(new(net.Dialer).DialContext),
+		DialContext:     duringCall(Dial),
 		DialTLSContext:  duringCall(dialTLS),
 		MaxConnsPerHost: 1,
 		IdleConnTimeout: 30 * time.Second,

@@ -1,0 +1,128 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/ecdsa"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+)
+
+// errPartOfBundle refuses to renew legs whose sender has agreed to them only together with others.
+var errPartOfBundle = fmt.Errorf("%w: these legs are or may be only a part of their bundle, so nothing was signed; bind and sign all "+
+	"its legs anew, or to send yours alone, give their calls (to keelhaul replace, --alone)", ErrMalformed)
+
+// Renew is Replace with what the originals do, after change, unless that is nil, has changed each call. Bound legs are bound again,
+// and keep their beneficiary and penalty as far as this Client or their promise tells those.
+//
+// Renew sends no part of a bundle alone, unless the rest has landed. So it ends in ErrMalformed if another sender's leg is given, if
+// the promise of bound legs has others that have not landed, or if nothing tells what a single bound leg is bound to.
+func (c *Client) Renew(
+	ctx context.Context, key *ecdsa.PrivateKey, originals []*types.Transaction, options Options, change func(*Call),
+) (*Replacement, error) {
+	r, err := c.newReplacer(ctx, key, originals)
+	if err != nil {
+		return nil, err
+	}
+	calls, err := c.Network().CallsOf(r.pipeline.address, originals)
+	if err != nil {
+		return nil, err
+	}
+	for i := 0; i < len(calls) && change != nil; i++ {
+		change(&calls[i])
+	}
+	if err := r.setCalls(calls); err != nil {
+		return nil, err
+	}
+	options = options.clone()
+	if err := r.keepBundleWhole(ctx, &options); err != nil {
+		_ = r.watch.refresh(ctx, c) // A leg that has landed matters more than err. Any that is not looked up stays open.
+		return r.outcome(err)
+	}
+	return r.run(ctx, options)
+}
+
+// keepBundleWhole fails if to send the key's legs anew would take them out of their bundle. It adds their terms to the options.
+func (r *replacer) keepBundleWhole(ctx context.Context, options *Options) error {
+	if r.hasOtherSenders() {
+		return errPartOfBundle
+	}
+	var bound []*types.Transaction
+	for _, use := range r.nonces {
+		if tx := r.watch.txs[slices.Index(r.watch.uses, use)]; isBound(tx) {
+			bound = append(bound, tx)
+		}
+	}
+	if len(bound) == 0 {
+		return nil
+	}
+	terms, err := r.pipeline.client.termsOfWholeBundle(ctx, bound)
+	if options.Binding == BindBundles {
+		options.Binding = BindAlways
+	}
+	if terms.Beneficiary != r.pipeline.address {
+		options.Beneficiary = cmp.Or(options.Beneficiary, terms.Beneficiary)
+	}
+	if options.Penalty == nil && options.MinPenalty == nil {
+		options.Penalty, options.MinPenalty = terms.Penalty, terms.MinPenalty
+	}
+	return err
+}
+
+// termsOfWholeBundle returns what is known of the terms of one sender's bound legs, or fails if their bundle has other legs that have
+// not landed. A binding is only a hash, so several legs with one binding count as a whole bundle if nothing tells otherwise.
+func (c *Client) termsOfWholeBundle(ctx context.Context, legs []*types.Transaction) (Options, error) {
+	request := &Request{Txs: legs}
+	for _, remembered := range []*requestSet{&c.refusedBundles, &c.unresolved} {
+		if copies, found := remembered.find(request.id()); found {
+			request.Options = copies.sent.clone()
+			if bundle, err := request.Bundle(); err == nil && bundle.Hash() == bindingOf(legs[0]) {
+				return request.Options, nil
+			}
+		}
+	}
+	isSeveral := len(legs) > 1 && !slices.ContainsFunc(legs, func(tx *types.Transaction) bool { return bindingOf(tx) != bindingOf(legs[0]) })
+	if isSeveral { // An outage of the oracles must not hold these up.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+	}
+	var terms Options
+	for i, tx := range legs {
+		if slices.IndexFunc(legs, func(other *types.Transaction) bool { return bindingOf(other) == bindingOf(tx) }) < i {
+			continue
+		}
+		status, err := c.TransactionStatus(ctx, tx.Hash())
+		switch {
+		case status == nil && isSeveral:
+			return terms, nil
+		case isTransient(err):
+			return terms, err
+		case status == nil:
+			return terms, errPartOfBundle
+		}
+		for j, leg := range status.Promise.Legs {
+			isGiven := slices.ContainsFunc(legs, func(tx *types.Transaction) bool { return tx.Hash() == leg.TxHash })
+			if hasLanded := j < len(status.Legs) && status.Legs[j] == LegLanded; !isGiven && !hasLanded {
+				return terms, errPartOfBundle
+			}
+		}
+		if status.Promise.Legs[0].TxHash == legs[0].Hash() {
+			terms.Beneficiary = status.Promise.Beneficiary
+		}
+	}
+	return terms, nil
+}
+
+// bindingOf returns the hash of the bundle to which a transaction is bound, or zero.
+func bindingOf(tx *types.Transaction) common.Hash {
+	for _, entry := range tx.AccessList() {
+		if isBinding(entry) && len(entry.StorageKeys) > 0 {
+			return entry.StorageKeys[0]
+		}
+	}
+	return common.Hash{}
+}

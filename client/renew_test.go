@@ -1,0 +1,150 @@
+//go:build linux
+
+package client
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"encoding/json"
+	"errors"
+	"math/big"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A renewal is a case of renewals.json.
+type renewal struct {
+	Name string
+	// Senders has "own" or "other" for each leg of a bound bundle, and Given the indexes of those that the caller gives.
+	Senders []string
+	Given   []int
+	// Promised has the fates of the legs in the bundle's broken promise, if it had one.
+	Promised []LegFate
+	// OtherHasLanded says that the other sender's leg is in a final block.
+	OtherHasLanded bool
+	// Call is "cancel", "calls" for a replacement that names its calls, or empty for one that does not.
+	Call   string
+	Sent   int
+	Reason Reason
+}
+
+func (c *renewal) sign(t *testing.T, other *ecdsa.PrivateKey) (signed []*types.Transaction) {
+	keys, nonces := map[string]*ecdsa.PrivateKey{"own": key, "other": other}, map[string]uint64{}
+	var legs []UnsignedLeg
+	for _, sender := range c.Senders {
+		legs = append(legs, UnsignedLeg{crypto.PubkeyToAddress(keys[sender].PublicKey), &types.DynamicFeeTx{
+			ChainID: common.Big1, Nonce: nonces[sender], To: &common.Address{1}, Value: seven, Gas: 21_000, GasFeeCap: big.NewInt(1e8),
+		}})
+		nonces[sender]++
+	}
+	if _, err := Bind(legs, Options{ExpiresAt: started}); err != nil {
+		t.Fatal(err)
+	}
+	for i, leg := range legs {
+		signed = append(signed, types.MustSignNewTx(keys[c.Senders[i]], types.LatestSignerForChainID(common.Big1), leg.Tx))
+	}
+	return signed
+}
+
+func (c *renewal) play(t *testing.T) {
+	other, _ := crypto.GenerateKey()
+	signed, n := c.sign(t, other), new(tinyNetwork)
+	locked := func(method func(jsonrpc.Params) any) jsonrpc.Method {
+		return func(_ context.Context, p jsonrpc.Params) (result any, _ error) {
+			n.set(func() { result = method(p) })
+			return result, nil
+		}
+	}
+	methods := jsonrpc.Methods{
+		"eth_getTransactionCount": locked(func(p jsonrpc.Params) any {
+			var sender common.Address
+			if _ = p[:1].Bind(&sender); sender != crypto.PubkeyToAddress(other.PublicKey) {
+				return accountAt(uint64(len(n.landed)))["nonce"]
+			}
+			return map[bool]string{false: "0x0", true: "0x1"}[c.OtherHasLanded]
+		}),
+		"eth_getTransactionReceipt": locked(func(p jsonrpc.Params) any {
+			var hash common.Hash
+			if _ = p.Bind(&hash); n.find(p) != nil || c.OtherHasLanded && hash == signed[len(signed)-1].Hash() {
+				return object{"blockNumber": "0x1f5"}
+			}
+			return jsonrpc.Encoded("null")
+		}),
+	}
+	if c.Promised != nil {
+		broken := promise.Promise{Beneficiary: crypto.PubkeyToAddress(key.PublicKey)}
+		for _, tx := range signed {
+			broken.Legs = append(broken.Legs, promise.Leg{ChainID: 1, TxHash: tx.Hash()})
+		}
+		methods["keelhaul_getTransactionStatus"] = scripted(object{"stage": "paid", "paid": "0x1", "legs": c.Promised, "receipt": object{"promise": json.RawMessage(broken.AppendJSON(nil))}})
+	}
+	var given []*types.Transaction
+	for _, i := range c.Given {
+		given = append(given, signed[i])
+	}
+	client := clientOf(n.serve(t, methods))
+	var err error
+	switch c.Call {
+	case "cancel":
+		_, err = client.Cancel(t.Context(), key, given, 0)
+	case "calls":
+		_, err = client.Replace(t.Context(), key, given, Options{}, Call{Chain: "ferrow"})
+	default:
+		_, err = client.Replace(t.Context(), key, given, Options{})
+	}
+	if reasonOf(err) != c.Reason || len(n.asked) != c.Sent {
+		t.Fatalf("%d transactions are sent, and the call ends in %v", len(n.asked), err)
+	}
+	if c.Call == "" && c.Sent > 0 && !isBound(n.asked[0]) {
+		t.Error("the new transaction is not bound")
+	}
+}
+
+// Guarantees: G48.
+func TestARenewalSendsNoPartOfABundleAlone(t *testing.T) {
+	for _, c := range readCases[*renewal](t, "renewals.json") {
+		t.Run(c.Name, func(t *testing.T) { inBubble(t, c.play) })
+	}
+}
+
+func TestARenewalKeepsTheTermsThatItsClientHasBound(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := new(tinyNetwork)
+		n.refuseWrites(refusal.Expired)
+		c, terms := clientOf(n.serve(t, nil)), Options{Beneficiary: common.Address{3}, MinPenalty: seven}
+		f := c.Pipeline(t.Context(), key).Send(terms, Call{Chain: "ferrow"})
+		if _, err := f.Wait(); !errors.Is(err, ErrExpired) {
+			t.Fatal(err)
+		}
+		n.refuseWrites(nil)
+		var renewed Request
+		_, err := c.Replace(t.Context(), key, f.Txs(), Options{OnSigned: func(r Request) error { renewed = r; return nil }})
+		if err != nil || !renewed.hasSameCover(&terms) {
+			t.Errorf("the renewal has %+v, and ends in %v", renewed.Options, err)
+		}
+	})
+}
+
+func TestEachCancellationSignsATransactionOfItsOwn(t *testing.T) {
+	for _, chain := range []Chain{{BaseFee: 1e8}, {BaseFee: 1e8, EVM: true}} {
+		rival := types.NewTx(&types.DynamicFeeTx{GasTipCap: big.NewInt(5e8), GasFeeCap: big.NewInt(5e8 + 4e7)})
+		d, tags := draft{chain: chain, rivals: []*types.Transaction{rival}}, map[uint64]bool{}
+		for range 20 {
+			tip, feeCap := d.outbid(uniqueFees(big.NewInt(1e8), chain.headerBaseFee()))
+			paid := chain.pricePaid(types.NewTx(&types.DynamicFeeTx{GasTipCap: tip, GasFeeCap: feeCap}))
+			if tags[tagOf(tip, feeCap)] = true; tip.Cmp(feeCap) > 0 || paid.Int64() != chain.pricePaid(rival).Int64()+1 {
+				t.Errorf("the tip is %s, and the cap %s", tip, feeCap)
+			}
+		}
+		if len(tags) < 10 {
+			t.Errorf("20 calls have signed %d transactions", len(tags))
+		}
+	}
+}

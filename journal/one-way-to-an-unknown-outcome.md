@@ -1,0 +1,36 @@
+# One way to an unknown outcome
+
+**The problem.** Both clients promise that after any reason but three, no copy that they have sent will take effect. Requests kept that
+promise by their request ID, and payouts by a set of their own. Withdrawals and replacements sign anew at each repeat, and kept nothing.
+Bugs 4033, 4034, 4035, 4037 and 4067 each invited a user to pay twice, or to wait for ever.
+
+**The choice.** `client/outcome.go` and `sdk/src/outcome.ts` hold the one rule that says whether an error rules out every copy of a call, and
+one memory of the calls that are unknown, by their nonce. `promise/testdata/unknown-outcomes.json` gives the end of each kind of call after a
+lost answer and each refusal. A withdrawal's repeat goes on as a plain request, with the first transaction, so it ends when that expires.
+
+## Telling two equal withdrawals apart
+
+| option | why not, or why |
+| --- | --- |
+| Remember the hash, by the nonce | It helps only within one client, and a command is a new client at each run. |
+| Let a repeat name the hash | A repeat may have to sign anew, at another price. Whoever then runs the same repeat again is told that the withdrawal was not made. |
+| Let a repeat name the signed transaction | The same, once that is underpriced. |
+| A tag in the transaction's data | The record's rules and the book would have to accept it, which needs `finish-upgrade`. |
+| **A tag in the fees** | The clients already choose among 2^24 pairs of tip and cap that pay the same. The tag is their sum modulo 2^24, at any price and base fee. No node changes. |
+
+A call that names its own nonce has the tag 0, as such a payout has none. Within one client, a repeat without a tag continues the oldest equal
+call that is unknown. If it is really the repeat of a later one, the two answers are exchanged, and their sum is still right.
+
+## A gateway of another release
+
+| option | why not, or why |
+| --- | --- |
+| `malformed` settles a request only once every gateway has said it | A wrong request stays unknown for ever while one gateway is dead, since it never gets as far as `expired`. |
+| It settles only a request that has no recent option | The same, for requests with such an option. And each release must keep the list. |
+| Ask again without the options | That would drop `mustSucceed` and `waitFor`, which the caller has asked for. |
+| **Go by the words "is unknown" and "takes at most"** | They are the only sign that released gateways give. The table of cases has both messages. |
+
+## What is left
+
+A replacement's transactions are unbound, so no refusal rules them out. A later `cancel` or `replace` of the same client therefore stays unknown
+for a minute, which outlasts their blocks. After that it gives its own refusal, still with the winner `open`.

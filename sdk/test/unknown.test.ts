@@ -1,0 +1,210 @@
+import './virtual-clock.js'
+import { bindBundle, keelhaulActions, type KeelhaulError, serializeReceipt, type Withdrawal } from '@keelhaul/sdk'
+import assert from 'node:assert/strict'
+import { describe, test } from 'node:test'
+import { type Address, createClient, type Hash, type Hex, http, keccak256, zeroHash } from 'viem'
+import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
+import { isBound } from '../src/bundle.js'
+import { sleep } from '../src/pacing.js'
+import { domain, signer, txs } from './mock-network.js'
+import { readCases, scripted, sign } from './support.js'
+import { chainId, TinyNetwork } from './tiny-network.js'
+
+const connect = (...gateways: string[]) => createClient({ account: signer, transport: http(gateways[0]) }).extend(keelhaulActions({ gateways })).keelhaul
+type Keelhaul = ReturnType<typeof connect>
+const endOf = (call: Promise<unknown>) => call.then(() => undefined, (error: KeelhaulError) => error)
+
+const [to, another]: [Address, Address] = [`0x${'01'.repeat(20)}`, `0x${'02'.repeat(20)}`]
+const seven = { chain: '1', amount: 7n }
+const payment = { chainId: Number(chainId), to, value: 7n, gas: 21_000n, maxFeePerGas: 10n ** 8n }
+
+/** For each kind of call, a function that makes the first attempt, and returns its error and the repeat that the documents name. */
+const kindsOfCall: Record<string, (keelhaul: Keelhaul) => Promise<[KeelhaulError | undefined, () => Promise<unknown>]>> = {
+  async request(keelhaul) {
+    const error = await endOf(keelhaul.send({ calls: [{ chain: '1', to, value: 7n }] }))
+    return [error, () => keelhaul.promise({ txs: error?.txs ?? [] })]
+  },
+  async withdrawal(keelhaul) {
+    const error = await endOf(keelhaul.withdraw(seven))
+    return [error, () => keelhaul.withdraw({ ...seven, nonce: error?.expectedNonce })]
+  },
+  async payout(keelhaul) {
+    const error = await endOf(keelhaul.payout(seven))
+    return [error, () => keelhaul.payout({ ...seven, nonce: error?.expectedNonce })]
+  },
+  async replacement(keelhaul) {
+    const given = [await signer.signTransaction({ ...payment, nonce: 0 })]
+    const onSigned = ({ txs }: { txs: readonly Hex[] }) => void given.push(...txs)
+    const replace = () => keelhaul.replace({ txs: given, calls: [{ chain: '1', to: another, value: 7n }], onSigned, signal: AbortSignal.timeout(5_000) })
+    return [await endOf(replace()), replace]
+  },
+}
+
+/** Returns a refusal that takes a second, so that a call makes few attempts. */
+// oxlint-disable-next-line unicorn/no-thenable
+const slowly = (answer: unknown) => ({ then: (give: (answer: unknown) => void) => sleep(1_000).then(() => give(answer)) })
+
+describe('a lost answer stays unknown until a refusal rules out every copy', { concurrency: true }, () => {
+  for (const row of readCases<Record<string, string>>('unknown-outcomes.json'))
+    for (const [kind, call] of Object.entries(kindsOfCall))
+      test(`${kind}: ${row.message ?? row.answer}`, async (t) => {
+        const network = new TinyNetwork()
+        network.refuseWrites(slowly('outcome_unknown'))
+        const [first, again] = await call(connect(await network.serve(t)))
+        assert.equal(first?.reason, 'outcome_unknown', first?.message)
+        const answer = slowly({ error: { message: row.message ?? row.answer, data: { reason: row.answer } } })
+        network.refuseWrites(answer)
+        if (row.ofEveryMethod) network.refusals = { '*': answer }
+        const error = await endOf(again())
+        assert.equal(error?.reason, row[kind], error?.message)
+      })
+})
+
+describe('the repeat of a lost answer finds its own effect, and no equal one', { concurrency: true }, () => {
+  for (const [kind, call] of Object.entries(kindsOfCall)) {
+    test(`${kind}: its own`, async (t) => {
+      const network = Object.assign(new TinyNetwork(), { isLossy: true })
+      const [first, again] = await call(connect(await network.serve(t)))
+      network.isLossy = false
+      if (first) await again()
+      assert.equal(network.landed.length + network.payouts.length, 1)
+    })
+    for (const isLossy of [false, true])
+      test(`${kind}: an equal call, lost too: ${isLossy}`, async (t) => {
+        const network = new TinyNetwork()
+        network.refuseWrites(slowly('outcome_unknown'))
+        const keelhaul = connect(await network.serve(t))
+        const [, first] = await call(keelhaul)
+        Object.assign(network, { refusals: {}, isLossy })
+        const [ofSecond, second] = await call(keelhaul)
+        network.isLossy = false
+        await assert.rejects(first(), { reason: 'nonce_too_low' })
+        if (ofSecond) await second()
+        assert.equal(network.landed.length + network.payouts.length, 1)
+      })
+    test(`${kind}: it passes a gateway of an older release`, async (t) => {
+      const network = new TinyNetwork()
+      const refusal = (message: string) => () => ({ error: { message, data: { reason: 'malformed' } } })
+      const old = await network.serve(t, {
+        keelhaul_promise: refusal(`malformed: "result" is unknown; a request's options are blocks`),
+        keelhaul_payout: refusal('malformed: the method takes at most 2 parameters, not 3'),
+      })
+      assert.ifError((await call(connect(old, await network.serve(t))))[0])
+    })
+  }
+})
+
+test('an objection settles only copies with its terms', async (t) => {
+  const network = new TinyNetwork()
+  const keelhaul = connect(await network.serve(t))
+  for (const beneficiary of [undefined, to, to]) {
+    network.refuseWrites(slowly(beneficiary ? 'unauthorized_beneficiary' : 'outcome_unknown'))
+    await assert.rejects(keelhaul.promise({ txs, beneficiary }), { reason: 'outcome_unknown' })
+  }
+})
+
+test('another client tells a withdrawal by its tag', async (t) => {
+  const network = new TinyNetwork()
+  const url = await network.serve(t)
+  network.refuseWrites(slowly('outcome_unknown'))
+  const [lost, equal] = await Promise.all([1, 2].map(() => endOf(connect(url).withdraw(seven))))
+  const repeat = (error?: KeelhaulError) => connect(url).withdraw({ ...seven, nonce: error?.expectedNonce, tag: error?.tag })
+  network.refusals = { '*': 'rate_limited' }
+  await assert.rejects(repeat(lost), { reason: 'outcome_unknown', tag: lost?.tag })
+  network.refuseWrites()
+  const made = await repeat(lost)
+  assert.equal((await repeat(lost)).txHash, made.txHash)
+  await assert.rejects(repeat(equal), { reason: 'nonce_too_low' })
+  const wait = (tag?: bigint) => connect(url).waitForWithdrawal({ withdrawal: { ...made, txHash: zeroHash, receipt: undefined, tag } })
+  assert.equal((await wait(lost?.tag)).txHash, made.txHash)
+  await assert.rejects(wait(equal?.tag), { reason: 'nonce_too_low' })
+})
+
+test('a withdrawal that has expired is signed anew', async (t) => {
+  const network = new TinyNetwork()
+  network.refuseWrites(slowly('outcome_unknown'))
+  const keelhaul = connect(await network.serve(t, { keelhaul_promise: scripted('expired', 'insufficient_funds') }))
+  const nonce = (await endOf(keelhaul.withdraw(seven)))?.expectedNonce
+  network.refuseWrites()
+  await assert.rejects(keelhaul.withdraw({ ...seven, nonce }), { reason: 'insufficient_funds' })
+})
+
+test('a withdrawal with little cover is made', async (t) => {
+  const network = Object.assign(new TinyNetwork(), { penalty: 0n })
+  assert.equal((await connect(await network.serve(t)).withdraw(seven)).receipt?.promise.penalty, 0n)
+})
+
+describe('a wait ends only in a finding, or as unknown', { concurrency: true }, () => {
+  const outages = ['sender_recovering', 'chain_lagging', 'rate_limited', 'overloaded', 'unavailable', 'outcome_unknown']
+  for (const reason of new Set(readCases<{ answer: string }>('unknown-outcomes.json').map(({ answer }) => answer)))
+    test(reason, async (t) => {
+      const withdrawal: Withdrawal = { ...seven, account: signer.address, nonce: 0n, txHash: zeroHash, credited: 0n, status: 'sent' }
+      const listing = (...withdrawals: object[]) => ({ available: 0n, prunedUpTo: 0n, withdrawals })
+      const keelhaul = connect(await new TinyNetwork().serve(t, {
+        keelhaul_getWithdrawals: scripted(listing(), listing({ ...withdrawal, status: 'credited', blockNumber: 1n })),
+        eth_getTransactionCount: () => slowly(reason),
+        keelhaul_getPayouts: () => reason,
+      }))
+      const error = await endOf(keelhaul.waitForWithdrawal({ withdrawal }))
+      assert.equal(error?.reason, outages.includes(reason) ? undefined : 'outcome_unknown', error?.message)
+      const payout = { hash: zeroHash, account: to, nonce: 0n, chainId, to, amount: 1n, status: 'pending' } as const
+      if (!outages.slice(2).includes(reason)) await assert.rejects(keelhaul.waitForPayout({ payout }), { reason: 'outcome_unknown' })
+    })
+})
+
+/** client/renew_test.go describes the fields. */
+type Renewal = { name: string; senders: ('own' | 'other')[]; given: bigint[]; promised?: string[]; otherHasLanded?: boolean; call?: string; sent: bigint; reason?: string }
+
+describe('a renewal sends no part of a bundle alone', { concurrency: true }, () => {
+  for (const c of readCases<Renewal>('renewals.json'))
+    test(c.name, async (t) => {
+      const [network, accounts, nonces] = [new TinyNetwork(), { own: signer, other: privateKeyToAccount(generatePrivateKey()) }, { own: 0, other: 0 }]
+      const legs = c.senders.map((sender) => ({ from: accounts[sender].address, tx: { ...payment, nonce: nonces[sender]++ } }))
+      const signed = await Promise.all(bindBundle(legs, { expiresAtMs: 1 }).txs.map((tx, i) => accounts[c.senders[i] ?? 'own'].signTransaction(tx)))
+      const hashes = signed.map((tx) => keccak256(tx))
+      const promised = hashes.map((txHash, position) => ({ chainId, blockNumber: 41n, position, txHash }))
+      const broken = await sign(signer, domain, { sequence: 1n, requestId: zeroHash, beneficiary: signer.address, penalty: 1n, deadline: 112n, legs: promised })
+      const keelhaul = connect(await network.serve(t, {
+        eth_getTransactionCount: (sender: Address) => BigInt(sender === signer.address ? network.landed.length : !!c.otherHasLanded),
+        eth_getTransactionReceipt: (hash: Hash) => (network.find(hash) || (c.otherHasLanded && hash === hashes.at(-1)) ? { blockNumber: 41n } : null),
+        keelhaul_getTransactionStatus: () => (c.promised ? { stage: 'paid', paid: 1n, legs: c.promised, receipt: serializeReceipt(broken) } : null),
+      }))
+      const txs = c.given.map((i) => signed[Number(i)] as Hex)
+      const calls = c.call === 'calls' ? [{ chain: '1', to }] : undefined
+      const error = await endOf(c.call === 'cancel' ? keelhaul.cancel({ txs }) : keelhaul.replace({ txs, calls }))
+      assert.deepEqual([error?.reason, network.asked.length], [c.reason, Number(c.sent)], error?.message)
+      assert.ok(c.call || network.asked.every(isBound))
+    })
+})
+
+test('a renewal keeps the terms that its client has bound', async (t) => {
+  const network = new TinyNetwork()
+  network.refuseWrites('expired')
+  const keelhaul = connect(await network.serve(t))
+  const terms = { beneficiary: another, minPenalty: 7n }
+  const error = await endOf(keelhaul.send({ calls: [{ chain: '1', to }], ...terms }))
+  network.refuseWrites()
+  const renewed: object[] = []
+  await keelhaul.replace({ txs: error?.txs ?? [], onSigned: ({ beneficiary, minPenalty }) => void renewed.push({ beneficiary, minPenalty }) })
+  assert.deepEqual(renewed, [terms])
+})
+
+test('each cancellation signs a transaction of its own', async (t) => {
+  const keelhaul = connect(await new TinyNetwork().serve(t, { keelhaul_promise: () => 'insufficient_funds' }))
+  const txs = [await signer.signTransaction({ ...payment, maxFeePerGas: 540_000_000n, maxPriorityFeePerGas: 500_000_000n })]
+  const signed = await Promise.all([1, 2, 3, 4].map(() => keelhaul.cancel({ txs }).catch((error) => error.replacement.txs[0])))
+  assert.ok(new Set(signed).size > 2)
+})
+
+test('a wait claims a promise whose number a node has lost', async (t) => {
+  let isClaimed = false
+  const receipt = await sign(signer, domain, { sequence: 1n, requestId: zeroHash, beneficiary: to, penalty: 1n, deadline: 112n, legs: [] })
+  const keelhaul = connect(await new TinyNetwork().serve(t, {
+    keelhaul_getVerdict: () => (isClaimed ? { status: 'broken', paid: 1n, missedLegs: [], settlementBlock: 90n } : 'lost'),
+    keelhaul_claim() {
+      isClaimed = true
+      return receipt.batch.root
+    },
+  }))
+  assert.equal((await keelhaul.waitForVerdict({ receipt })).status, 'broken')
+})
