@@ -5,13 +5,13 @@ package client
 import (
 	"context"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/testing/memnet"
 )
 
 var urgent = method{name: "who", ifUnanswered: ErrUnavailable, isUrgent: true}
@@ -23,47 +23,48 @@ func namedGateway(t *testing.T, name string, before func(*http.Request)) string 
 
 // gatewayWithTiming is namedGateway with a Server-Timing header.
 func gatewayWithTiming(t *testing.T, name string, before func(*http.Request), timing func() string) string {
-	methods := jsonrpc.Handler(jsonrpc.Methods{"who": scripted(name), "keelhaul_slots": scripted([]object{{"accepting": true}})})
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	methods := handlerOf(jsonrpc.Methods{"who": scripted(name), "keelhaul_slots": scripted([]object{{"accepting": true}})})
+	server := memnet.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		before(r)
 		w.Header().Set("Server-Timing", timing())
 		methods.ServeHTTP(w, r)
 	}))
-	t.Cleanup(server.Close)
 	return server.URL
 }
 
 func TestAClientLeavesASilentGatewayEarlyAndComesBack(t *testing.T) {
-	t.Parallel()
-	paused, resume := context.WithCancel(t.Context())
-	defer resume()
-	var wasProbed atomic.Bool
-	e := newEndpoints([]string{
-		namedGateway(t, "own", func(*http.Request) { <-paused.Done() }),
-		namedGateway(t, "other", func(r *http.Request) { wasProbed.CompareAndSwap(false, r.Method == http.MethodGet) }),
-	})
-	var name string
-	if err := e.call(t.Context(), urgent, &name); err != nil || name != "other" || !wasProbed.Load() {
-		t.Fatalf("%q answered (%v); probed first: %t", name, err, wasProbed.Load())
-	}
-	if !e.silences.IsSilent(e.urls()[0], e.urls()) {
-		t.Fatal("the paused gateway is not called silent")
-	}
-	resume()
-	for began := time.Now(); name != "own"; time.Sleep(50 * time.Millisecond) {
-		if err := e.call(t.Context(), urgent, &name); err != nil || time.Since(began) > time.Minute {
-			t.Fatalf("the client stays away: %v", err)
+	inBubble(t, func(t *testing.T) {
+		paused, resume := context.WithCancel(t.Context())
+		defer resume()
+		var wasProbed atomic.Bool
+		e := newEndpoints([]string{
+			namedGateway(t, "own", func(*http.Request) { <-paused.Done() }),
+			namedGateway(t, "other", func(r *http.Request) { wasProbed.CompareAndSwap(false, r.Method == http.MethodGet) }),
+		})
+		var name string
+		if err := e.call(t.Context(), urgent, &name); err != nil || name != "other" || !wasProbed.Load() {
+			t.Fatalf("%q answered (%v); probed first: %t", name, err, wasProbed.Load())
 		}
-	}
+		if !e.silences.IsSilent(e.urls()[0], e.urls()) {
+			t.Fatal("the paused gateway is not called silent")
+		}
+		resume()
+		for began := time.Now(); name != "own"; time.Sleep(50 * time.Millisecond) {
+			if err := e.call(t.Context(), urgent, &name); err != nil || time.Since(began) > time.Minute {
+				t.Fatalf("the client stays away: %v", err)
+			}
+		}
+	})
 }
 
 func TestAGatewayIsNotSilentWhileNoOtherDoesBetter(t *testing.T) {
-	t.Parallel()
-	slowLink := func(*http.Request) { time.Sleep(5 * rpcclient.SuspectAfter) }
-	urls := []string{namedGateway(t, "own", slowLink), namedGateway(t, "other", slowLink)}
-	if new(rpcclient.Silences).IsSilent(urls[0], urls) {
-		t.Fatal("a slow link to all gateways is taken for one's silence")
-	}
+	inBubble(t, func(t *testing.T) {
+		slowLink := func(*http.Request) { time.Sleep(5 * rpcclient.SuspectAfter) }
+		urls := []string{namedGateway(t, "own", slowLink), namedGateway(t, "other", slowLink)}
+		if new(rpcclient.Silences).IsSilent(urls[0], urls) {
+			t.Fatal("a slow link to all gateways is taken for one's silence")
+		}
+	})
 }
 
 func TestWhichGatewayLimps(t *testing.T) {
@@ -87,30 +88,31 @@ func TestWhichGatewayLimps(t *testing.T) {
 }
 
 func TestAClientLeavesALimpingGatewayAndComesBack(t *testing.T) {
-	t.Parallel()
-	var ownTiming atomic.Value
-	ownTiming.Store("proxy;dur=1, leader;dur=60000")
-	e := newEndpoints([]string{
-		gatewayWithTiming(t, "own", func(*http.Request) { time.Sleep(10 * time.Millisecond) }, func() string { return ownTiming.Load().(string) }),
-		gatewayWithTiming(t, "other", func(*http.Request) {}, func() string { return "leader;dur=0.4" }),
-	})
-	awaitAnswerOf := func(want string) {
-		var name string
-		for began := time.Now(); name != want; time.Sleep(10 * time.Millisecond) {
-			write := method{name: "who", ifUnanswered: ErrOutcomeUnknown, isUrgent: true}
-			if err := e.call(t.Context(), write, &name); err != nil || time.Since(began) > time.Minute {
-				t.Fatalf("%s gets no call: %v", want, err)
+	inBubble(t, func(t *testing.T) {
+		var ownTiming atomic.Value
+		ownTiming.Store("proxy;dur=1, leader;dur=60000")
+		e := newEndpoints([]string{
+			gatewayWithTiming(t, "own", func(*http.Request) { time.Sleep(10 * time.Millisecond) }, func() string { return ownTiming.Load().(string) }),
+			gatewayWithTiming(t, "other", func(*http.Request) {}, func() string { return "leader;dur=0.4" }),
+		})
+		awaitAnswerOf := func(want string) {
+			var name string
+			for began := time.Now(); name != want; time.Sleep(10 * time.Millisecond) {
+				write := method{name: "who", ifUnanswered: ErrOutcomeUnknown, isUrgent: true}
+				if err := e.call(t.Context(), write, &name); err != nil || time.Since(began) > time.Minute {
+					t.Fatalf("%s gets no call: %v", want, err)
+				}
 			}
 		}
-	}
-	awaitAnswerOf("other")
-	for began := time.Now(); rpcclient.IsWorthReturning(e.urls()[0], e.urls()[1]); { // A probe may time out.
-		if time.Since(began) > time.Minute {
-			t.Fatal("the client would go back to a gateway that still limps")
+		awaitAnswerOf("other")
+		for began := time.Now(); rpcclient.IsWorthReturning(e.urls()[0], e.urls()[1]); { // A probe may time out.
+			if time.Since(began) > time.Minute {
+				t.Fatal("the client would go back to a gateway that still limps")
+			}
 		}
-	}
-	ownTiming.Store("leader;dur=0.4")
-	awaitAnswerOf("own")
+		ownTiming.Store("leader;dur=0.4")
+		awaitAnswerOf("own")
+	})
 }
 
 // A delay at the leader adds to the round trips of both gateways, so that neither is three times as near any more (bug 3360).

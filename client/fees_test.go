@@ -9,7 +9,6 @@ import (
 	"errors"
 	"math/big"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
@@ -21,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/keelhaul/keelhaul/internal/testing/memnet"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -119,8 +119,7 @@ func (m *market) pricesPaid() (prices []uint64) {
 }
 
 func (m *market) pipeline(t *testing.T) *Pipeline {
-	server := httptest.NewServer(m)
-	t.Cleanup(server.Close)
+	server := memnet.NewServer(t, m)
 	return clientOf(server.URL).Pipeline(t.Context(), key)
 }
 
@@ -192,83 +191,95 @@ func TestRepricing(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			m := &market{minimum: c.minimum, suggested: c.suggested}
-			errs := sendTogether(m.pipeline(t), c.calls...)
-			if !slices.EqualFunc(errs, c.errs, errors.Is) || !slices.Equal(m.pricesPaid(), c.paid) {
-				t.Errorf("got %v at %v, want %v at %v", errs, m.pricesPaid(), c.errs, c.paid)
-			}
-			for _, tx := range m.offered {
-				if tx.Nonce() != tx.Value().Uint64() {
-					t.Errorf("call %d was signed with nonce %d, so it could be included twice", tx.Value(), tx.Nonce())
+			inBubble(t, func(t *testing.T) {
+				m := &market{minimum: c.minimum, suggested: c.suggested}
+				errs := sendTogether(m.pipeline(t), c.calls...)
+				if !slices.EqualFunc(errs, c.errs, errors.Is) || !slices.Equal(m.pricesPaid(), c.paid) {
+					t.Errorf("got %v at %v, want %v at %v", errs, m.pricesPaid(), c.errs, c.paid)
 				}
-			}
+				for _, tx := range m.offered {
+					if tx.Nonce() != tx.Value().Uint64() {
+						t.Errorf("call %d was signed with nonce %d, so it could be included twice", tx.Value(), tx.Nonce())
+					}
+				}
+			})
 		})
 	}
 }
 
 func TestAPipelineGoesOnAfterAPriceThatItWillNotPay(t *testing.T) {
-	m := &market{minimum: flat(params.GWei), suggested: baseFee}
-	p := m.pipeline(t)
-	refusal, _ := errors.AsType[*Error](sendTogether(p, Call{MaxGasPrice: baseFee})[0])
-	if refusal == nil || refusal.ChainID != 1 || refusal.MinGasPrice != params.GWei {
-		t.Fatalf("the refusal is %+v", refusal)
-	}
-	if err := sendTogether(p, Call{})[0]; err != nil {
-		t.Fatal(err)
-	}
-}
-
-func TestSuggestionsAreAskedForOnlyWhenTheyMayBeWrong(t *testing.T) {
-	m := &market{minimum: flat(baseFee), suggested: baseFee}
-	p := m.pipeline(t)
-	// sendAfter sends a transfer when the suggestions have reached that age.
-	sendAfter := func(age time.Duration, wantPrice uint64, wantQuotes int) {
-		t.Helper()
-		if known := p.client.suggestions.Load(); known != nil {
-			known.fetched = time.Now().Add(-age)
+	inBubble(t, func(t *testing.T) {
+		m := &market{minimum: flat(params.GWei), suggested: baseFee}
+		p := m.pipeline(t)
+		refusal, _ := errors.AsType[*Error](sendTogether(p, Call{MaxGasPrice: baseFee})[0])
+		if refusal == nil || refusal.ChainID != 1 || refusal.MinGasPrice != params.GWei {
+			t.Fatalf("the refusal is %+v", refusal)
 		}
 		if err := sendTogether(p, Call{})[0]; err != nil {
 			t.Fatal(err)
 		}
-		price := pricePaid(m.promised[len(m.promised)-1])
-		if price != wantPrice || m.quotes != wantQuotes {
-			t.Fatalf("paid %d after %d calls of keelhaul_slots, want %d after %d",
-				price, m.quotes, wantPrice, wantQuotes)
+	})
+}
+
+func TestSuggestionsAreAskedForOnlyWhenTheyMayBeWrong(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		m := &market{minimum: flat(baseFee), suggested: baseFee}
+		p := m.pipeline(t)
+		// sendAfter sends a transfer when the suggestions have reached that age.
+		sendAfter := func(age time.Duration, wantPrice uint64, wantQuotes int) {
+			t.Helper()
+			if known := p.client.suggestions.Load(); known != nil {
+				known.fetched = time.Now().Add(-age)
+			}
+			if err := sendTogether(p, Call{})[0]; err != nil {
+				t.Fatal(err)
+			}
+			price := pricePaid(m.promised[len(m.promised)-1])
+			if price != wantPrice || m.quotes != wantQuotes {
+				t.Fatalf("paid %d after %d calls of keelhaul_slots, want %d after %d",
+					price, m.quotes, wantPrice, wantQuotes)
+			}
 		}
-	}
-	const brandNew = -time.Hour // An age below zero stays fresh, however slow the machine is.
-	sendAfter(0, baseFee, 1)
-	sendAfter(time.Hour, baseFee, 1)
-	m.minimum, m.suggested = flat(params.GWei), 5*params.GWei
-	sendAfter(brandNew, 5*params.GWei, 2)
-	m.minimum, m.suggested = flat(baseFee), baseFee
-	sendAfter(brandNew, 5*params.GWei, 2)
-	sendAfter(raisedPriceTTL, baseFee, 3)
+		const brandNew = -time.Hour // An age below zero stays fresh, however slow the machine is.
+		sendAfter(0, baseFee, 1)
+		sendAfter(time.Hour, baseFee, 1)
+		m.minimum, m.suggested = flat(params.GWei), 5*params.GWei
+		sendAfter(brandNew, 5*params.GWei, 2)
+		m.minimum, m.suggested = flat(baseFee), baseFee
+		sendAfter(brandNew, 5*params.GWei, 2)
+		sendAfter(raisedPriceTTL, baseFee, 3)
+	})
 }
 
 func TestTheDefaultGasCoversTheFloor(t *testing.T) {
-	m := &market{minimum: flat(baseFee), suggested: baseFee}
-	sendTogether(m.pipeline(t), Call{Data: []byte{0xc0, 0xff, 0xee, 0x00}})
-	if gas := m.promised[0].Gas(); gas != 21_130 {
-		t.Errorf("the gas limit is %d", gas)
-	}
+	inBubble(t, func(t *testing.T) {
+		m := &market{minimum: flat(baseFee), suggested: baseFee}
+		sendTogether(m.pipeline(t), Call{Data: []byte{0xc0, 0xff, 0xee, 0x00}})
+		if gas := m.promised[0].Gas(); gas != 21_130 {
+			t.Errorf("the gas limit is %d", gas)
+		}
+	})
 }
 
 func TestSlotsHavePrices(t *testing.T) {
-	m := &market{suggested: 8}
-	slots, err := m.pipeline(t).client.Slots(t.Context())
-	if err != nil || slots[0].MinGasPrice != 7 || slots[0].SuggestedGasPrice != 8 || slots[0].MaxPenalty.Int64() != 9 {
-		t.Errorf("got %+v, %v", slots, err)
-	}
+	inBubble(t, func(t *testing.T) {
+		m := &market{suggested: 8}
+		slots, err := m.pipeline(t).client.Slots(t.Context())
+		if err != nil || slots[0].MinGasPrice != 7 || slots[0].SuggestedGasPrice != 8 || slots[0].MaxPenalty.Int64() != 9 {
+			t.Errorf("got %+v, %v", slots, err)
+		}
+	})
 }
 
 func TestABundleIsRepricedAlthoughOneLegHasATip(t *testing.T) {
-	m := &market{minimum: flat(params.GWei), suggested: baseFee}
-	// The market prices only a request's first leg. Its receipt lacks the second, so only the offers count here.
-	m.pipeline(t).Send(Options{}, Call{Chain: "ferrow"}, Call{Chain: "ferrow", Tip: new(big.Int)}).Wait()
-	if len(m.promised) != 1 {
-		t.Errorf("none of %d offers was enough", len(m.offered))
-	}
+	inBubble(t, func(t *testing.T) {
+		m := &market{minimum: flat(params.GWei), suggested: baseFee}
+		// The market prices only a request's first leg. Its receipt lacks the second, so only the offers count here.
+		m.pipeline(t).Send(Options{}, Call{Chain: "ferrow"}, Call{Chain: "ferrow", Tip: new(big.Int)}).Wait()
+		if len(m.promised) != 1 {
+			t.Errorf("none of %d offers was enough", len(m.offered))
+		}
+	})
 }
 
 func TestAnOverstatedBaseFeeDoesNotRaiseATip(t *testing.T) {
@@ -290,11 +301,13 @@ func TestALaterGatewayCannotChangeAChain(t *testing.T) {
 }
 
 func TestThePriceOfANewAccountIsPaidUpToTheCeiling(t *testing.T) {
-	p := (&market{minimum: flat(params.GWei), suggested: baseFee, reason: ErrAccountLimit}).pipeline(t)
-	if err := sendTogether(p, Call{MaxGasPrice: baseFee})[0]; !errors.Is(err, ErrAccountLimit) {
-		t.Errorf("a call that may not pay gets %v", err)
-	}
-	if err := sendTogether(p, Call{})[0]; err != nil {
-		t.Error(err)
-	}
+	inBubble(t, func(t *testing.T) {
+		p := (&market{minimum: flat(params.GWei), suggested: baseFee, reason: ErrAccountLimit}).pipeline(t)
+		if err := sendTogether(p, Call{MaxGasPrice: baseFee})[0]; !errors.Is(err, ErrAccountLimit) {
+			t.Errorf("a call that may not pay gets %v", err)
+		}
+		if err := sendTogether(p, Call{})[0]; err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -76,109 +76,118 @@ func (g *timedGateway) wantEqualCopies(t *testing.T) sentLimits {
 }
 
 func TestRelativeOptionsCountFromTheCallOnTheSequencersClock(t *testing.T) {
-	c, arrived := clientOf(deadURL), time.Now().Add(time.Hour) // The reading stays fresh.
-	closedUntil := network.Seal(promise.Leg{BlockNumber: 500}).Add(1500 * time.Millisecond)
-	slot := func(id uint64) Slot { return Slot{ChainID: id, Time: time.UnixMilli(7000), ClosedUntil: closedUntil} }
-	c.clock.Store(&clockReading{arrived, []Slot{slot(1), slot(2)}})
-	for _, test := range []struct {
-		calledMs    int
-		asked, want Options
-	}{
-		{499, Options{MaxBlocksAhead: 1}, Options{Blocks: []BlockRange{{1, 0, 501}}}},
-		{-2000, Options{MaxBlocksAhead: 1}, Options{Blocks: []BlockRange{{1, 0, 500}}}}, // The first gateway was silent.
-		{0, Options{MaxBlocksAhead: 99}, Options{Blocks: []BlockRange{{1, 0, 508}}}},
-		{0, Options{MaxBlocksAhead: 2, Blocks: []BlockRange{{1, 503, 0}}}, Options{Blocks: []BlockRange{{1, 503, 504}}}},
-		{0, Options{MaxBlocksAhead: 3, Blocks: []BlockRange{{1, 0, 502}}}, Options{Blocks: []BlockRange{{1, 0, 502}}}},
-		{-100, Options{ExpiresIn: time.Second}, Options{ExpiresAt: time.UnixMilli(7900)}},
-		{0, Options{ExpiresIn: time.Second, ExpiresAt: time.UnixMilli(7001)}, Options{ExpiresAt: time.UnixMilli(7001)}},
-	} {
-		got, err := c.AbsoluteOptions(t.Context(), test.asked, arrived.Add(time.Duration(test.calledMs)*time.Millisecond), 1)
-		test.want.MaxBlocksAhead = test.asked.MaxBlocksAhead
-		if err != nil || !got.hasSameLimits(&test.want) {
-			t.Errorf("%+v became %+v (%v), want %+v", test.asked, got, err, test.want)
+	inBubble(t, func(t *testing.T) {
+		c, arrived := clientOf(deadURL), time.Now().Add(time.Hour) // The reading stays fresh.
+		closedUntil := network.Seal(promise.Leg{BlockNumber: 500}).Add(1500 * time.Millisecond)
+		slot := func(id uint64) Slot { return Slot{ChainID: id, Time: time.UnixMilli(7000), ClosedUntil: closedUntil} }
+		c.clock.Store(&clockReading{arrived, []Slot{slot(1), slot(2)}})
+		for _, test := range []struct {
+			calledMs    int
+			asked, want Options
+		}{
+			{499, Options{MaxBlocksAhead: 1}, Options{Blocks: []BlockRange{{1, 0, 501}}}},
+			{-2000, Options{MaxBlocksAhead: 1}, Options{Blocks: []BlockRange{{1, 0, 500}}}}, // The first gateway was silent.
+			{0, Options{MaxBlocksAhead: 99}, Options{Blocks: []BlockRange{{1, 0, 508}}}},
+			{0, Options{MaxBlocksAhead: 2, Blocks: []BlockRange{{1, 503, 0}}}, Options{Blocks: []BlockRange{{1, 503, 504}}}},
+			{0, Options{MaxBlocksAhead: 3, Blocks: []BlockRange{{1, 0, 502}}}, Options{Blocks: []BlockRange{{1, 0, 502}}}},
+			{-100, Options{ExpiresIn: time.Second}, Options{ExpiresAt: time.UnixMilli(7900)}},
+			{0, Options{ExpiresIn: time.Second, ExpiresAt: time.UnixMilli(7001)}, Options{ExpiresAt: time.UnixMilli(7001)}},
+		} {
+			got, err := c.AbsoluteOptions(t.Context(), test.asked, arrived.Add(time.Duration(test.calledMs)*time.Millisecond), 1)
+			test.want.MaxBlocksAhead = test.asked.MaxBlocksAhead
+			if err != nil || !got.hasSameLimits(&test.want) {
+				t.Errorf("%+v became %+v (%v), want %+v", test.asked, got, err, test.want)
+			}
 		}
-	}
+	})
 }
 
 func TestACutOffThatMovesNeverGivesALaterBlock(t *testing.T) {
-	seal := network.Seal(promise.Leg{BlockNumber: 501})
-	before := func(ms time.Duration) time.Time { return seal.Add(-ms * time.Millisecond) }
-	for name, test := range map[string]struct {
-		reading Slot
-		called  time.Duration // after the reading
-	}{
-		"it was due before the call, but has receded": {Slot{Time: before(2000), ClosedUntil: before(500)}, time.Second},
-		"it has jumped since the call": {
-			Slot{Time: before(1000), ClosedUntil: before(-1900), OpenSince: before(1100)}, -500 * time.Millisecond,
-		},
-	} {
-		c, arrived := clientOf(newTimedGateway(t, nil).url), time.Now().Add(-max(0, test.called))
-		test.reading.ChainID = 1
-		c.clock.Store(&clockReading{arrived, []Slot{test.reading}})
-		got, err := c.AbsoluteOptions(t.Context(), Options{MaxBlocksAhead: 1}, arrived.Add(test.called), 1)
-		if err != nil || len(got.Blocks) != 1 || got.Blocks[0].Max > 501 {
-			t.Errorf("%s: got %v, %v", name, got.Blocks, err)
+	inBubble(t, func(t *testing.T) {
+		seal := network.Seal(promise.Leg{BlockNumber: 501})
+		before := func(ms time.Duration) time.Time { return seal.Add(-ms * time.Millisecond) }
+		for name, test := range map[string]struct {
+			reading Slot
+			called  time.Duration // after the reading
+		}{
+			"it was due before the call, but has receded": {Slot{Time: before(2000), ClosedUntil: before(500)}, time.Second},
+			"it has jumped since the call": {
+				Slot{Time: before(1000), ClosedUntil: before(-1900), OpenSince: before(1100)}, -500 * time.Millisecond,
+			},
+		} {
+			c, arrived := clientOf(newTimedGateway(t, nil).url), time.Now().Add(-max(0, test.called))
+			test.reading.ChainID = 1
+			c.clock.Store(&clockReading{arrived, []Slot{test.reading}})
+			got, err := c.AbsoluteOptions(t.Context(), Options{MaxBlocksAhead: 1}, arrived.Add(test.called), 1)
+			if err != nil || len(got.Blocks) != 1 || got.Blocks[0].Max > 501 {
+				t.Errorf("%s: got %v, %v", name, got.Blocks, err)
+			}
 		}
-	}
+	})
 }
 
 func TestRetriesKeepTheirLimitsAndExpiryIsFinal(t *testing.T) {
-	g := newTimedGateway(t, refusal.OutcomeUnknown, refusal.Unavailable, refusal.Expired)
-	_, err := clientOf(g.url).Promise(t.Context(), txs, Options{MaxBlocksAhead: 1, ExpiresIn: time.Second})
-	if !errors.Is(err, ErrExpired) {
-		t.Fatalf("got %v, want expired", err)
-	}
-	sent := g.wantEqualCopies(t)
-	var blocks []struct{ Max hexutil.Uint64 }
-	if err := json.Unmarshal(sent.Blocks, &blocks); err != nil || len(blocks) != 2 || max(blocks[0].Max, blocks[1].Max) > 501 {
-		t.Errorf("the request accepted the blocks %s", sent.Blocks)
-	}
-	if left := time.Until(time.UnixMilli(int64(sent.ExpiresAtMs))); left < 59*time.Minute || left > time.Hour+time.Second {
-		t.Errorf("the request expires in %v by this machine's clock, which is an hour behind", left)
-	}
+	inBubble(t, func(t *testing.T) {
+		g := newTimedGateway(t, refusal.OutcomeUnknown, refusal.Unavailable, refusal.Expired)
+		_, err := clientOf(g.url).Promise(t.Context(), txs, Options{MaxBlocksAhead: 1, ExpiresIn: time.Second})
+		if !errors.Is(err, ErrExpired) {
+			t.Fatalf("got %v, want expired", err)
+		}
+		sent := g.wantEqualCopies(t)
+		var blocks []struct{ Max hexutil.Uint64 }
+		if err := json.Unmarshal(sent.Blocks, &blocks); err != nil || len(blocks) != 2 || max(blocks[0].Max, blocks[1].Max) > 501 {
+			t.Errorf("the request accepted the blocks %s", sent.Blocks)
+		}
+		if left := time.Until(time.UnixMilli(int64(sent.ExpiresAtMs))); left < 59*time.Minute || left > time.Hour+time.Second {
+			t.Errorf("the request expires in %v by this machine's clock, which is an hour behind", left)
+		}
+	})
 }
 
 func TestExpirySettlesAnEarlierCallOnlyIfThatHadTheSameOptions(t *testing.T) {
-	t.Parallel()
-	nextBlock := Options{MaxBlocksAhead: 1}
-	fixed := Options{MaxBlocksAhead: 1, Blocks: []BlockRange{{1, 0, 400}}}
-	for want, earlier := range map[error]sentCopies{
-		ErrExpired:        {asked: nextBlock, sent: &fixed},
-		ErrOutcomeUnknown: {sent: new(Options)},
-	} {
-		g := newTimedGateway(t, refusal.Expired)
-		c, id := clientOf(g.url), (&Request{Txs: txs}).id()
-		c.unresolved.add(id, earlier)
-		_, err := c.Promise(t.Context(), txs, nextBlock)
-		if _, isUnresolved := c.unresolved.find(id); !errors.Is(err, want) || isUnresolved != (want == ErrOutcomeUnknown) {
-			t.Errorf("got %v, want %v; still unresolved: %v", err, want, isUnresolved)
+	inBubble(t, func(t *testing.T) {
+		nextBlock := Options{MaxBlocksAhead: 1}
+		fixed := Options{MaxBlocksAhead: 1, Blocks: []BlockRange{{1, 0, 400}}}
+		for want, earlier := range map[error]sentCopies{
+			ErrExpired:        {asked: nextBlock, sent: &fixed},
+			ErrOutcomeUnknown: {sent: new(Options)},
+		} {
+			g := newTimedGateway(t, refusal.Expired)
+			c, id := clientOf(g.url), (&Request{Txs: txs}).id()
+			c.unresolved.add(id, earlier)
+			_, err := c.Promise(t.Context(), txs, nextBlock)
+			if _, isUnresolved := c.unresolved.find(id); !errors.Is(err, want) || isUnresolved != (want == ErrOutcomeUnknown) {
+				t.Errorf("got %v, want %v; still unresolved: %v", err, want, isUnresolved)
+			}
+			g.mu.Lock()
+			if blocks := string(g.copies[0].Blocks); want == ErrExpired && blocks != `[{"chainId":"0x1","max":"0x190"}]` {
+				t.Errorf("the second call accepted the blocks %s", blocks)
+			}
+			g.mu.Unlock()
 		}
-		g.mu.Lock()
-		if blocks := string(g.copies[0].Blocks); want == ErrExpired && blocks != `[{"chainId":"0x1","max":"0x190"}]` {
-			t.Errorf("the second call accepted the blocks %s", blocks)
-		}
-		g.mu.Unlock()
-	}
+	})
 }
 
 func TestAReceiptOutsideTheOptionsIsNoSuccessAndIsNotLost(t *testing.T) {
-	for _, options := range []Options{
-		{Blocks: []BlockRange{{2, 0, 500}}},
-		{Blocks: []BlockRange{{1, 502, 0}}},
-		{ExpiresAt: network.Seal(promise.Leg{BlockNumber: 495})},
-	} {
-		_, err := clientOf(gateway(t, "keelhaul_promise", receipt())).Promise(t.Context(), txs, options)
-		if e, _ := errors.AsType[*Error](err); !errors.Is(err, ErrAlreadyKnown) || e.Receipt == nil {
-			t.Errorf("%+v: got %v, want already_known with the receipt", options, err)
+	inBubble(t, func(t *testing.T) {
+		for _, options := range []Options{
+			{Blocks: []BlockRange{{2, 0, 500}}},
+			{Blocks: []BlockRange{{1, 502, 0}}},
+			{ExpiresAt: network.Seal(promise.Leg{BlockNumber: 495})},
+		} {
+			_, err := clientOf(gateway(t, "keelhaul_promise", receipt())).Promise(t.Context(), txs, options)
+			if e, _ := errors.AsType[*Error](err); !errors.Is(err, ErrAlreadyKnown) || e.Receipt == nil {
+				t.Errorf("%+v: got %v, want already_known with the receipt", options, err)
+			}
+			if err := network.Check(receipt(), Request{Txs: txs, Options: options}); !errors.Is(err, promise.ErrInvalidReceipt) {
+				t.Errorf("%+v: Check gives %v", options, err)
+			}
 		}
-		if err := network.Check(receipt(), Request{Txs: txs, Options: options}); !errors.Is(err, promise.ErrInvalidReceipt) {
-			t.Errorf("%+v: Check gives %v", options, err)
+		met := Options{Blocks: []BlockRange{{1, 501, 501}}, ExpiresAt: network.Seal(promise.Leg{BlockNumber: 499})}
+		if err := network.Check(receipt(), Request{Txs: txs, Options: met}); err != nil {
+			t.Error(err)
 		}
-	}
-	met := Options{Blocks: []BlockRange{{1, 501, 501}}, ExpiresAt: network.Seal(promise.Leg{BlockNumber: 499})}
-	if err := network.Check(receipt(), Request{Txs: txs, Options: met}); err != nil {
-		t.Error(err)
-	}
+	})
 }
 
 func TestAPenaltyIsFairFromWhatTheBaseFeesBuyToWhatAllFeesBuy(t *testing.T) {
@@ -192,8 +201,10 @@ func TestAPenaltyIsFairFromWhatTheBaseFeesBuyToWhatAllFeesBuy(t *testing.T) {
 }
 
 func TestATipDoesNotOverrideTheHighestGasPrice(t *testing.T) {
-	call := Call{Chain: "ferrow", Tip: big.NewInt(1e9), MaxGasPrice: 1e9}
-	if _, err := clientOf(gateway(t, "keelhaul_promise", receipt())).Pipeline(t.Context(), key).Send(Options{}, call).Wait(); !errors.Is(err, ErrMalformed) {
-		t.Errorf("got %v, want malformed", err)
-	}
+	inBubble(t, func(t *testing.T) {
+		call := Call{Chain: "ferrow", Tip: big.NewInt(1e9), MaxGasPrice: 1e9}
+		if _, err := clientOf(gateway(t, "keelhaul_promise", receipt())).Pipeline(t.Context(), key).Send(Options{}, call).Wait(); !errors.Is(err, ErrMalformed) {
+			t.Errorf("got %v, want malformed", err)
+		}
+	})
 }

@@ -183,7 +183,7 @@ func (n *tinyNetwork) serve(t *testing.T, more jsonrpc.Methods) string {
 			return method(ctx, p)
 		}
 	}
-	return memnet.NewServer(t, jsonrpc.Handler(methods)).URL
+	return memnet.NewServer(t, handlerOf(methods)).URL
 }
 
 // A repeat makes the next attempt of a call, as the documents say.

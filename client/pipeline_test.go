@@ -7,11 +7,11 @@ import (
 	"errors"
 	"math/big"
 	"net/http"
-	"net/http/httptest"
 	"sync"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/testing/memnet"
 )
 
 func TestTheDefaultGasIsTheLeastThatGatewaysAccept(t *testing.T) {
@@ -60,26 +60,27 @@ func TestAnOversizedCallDoesNotReachTheBatch(t *testing.T) {
 }
 
 func TestABundlesNoncesAreAskedForAtOnce(t *testing.T) {
-	m := &market{minimum: flat(baseFee), suggested: baseFee}
-	var asked sync.Map
-	bothAsked := make(chan struct{})
-	release := sync.OnceFunc(func() { close(bothAsked) })
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPost && r.URL.Path != "/" {
-			asked.Store(r.URL.Path, true)
-			_, hasFerrow := asked.Load("/chain/ferrow")
-			if _, hasQuay := asked.Load("/chain/quay"); hasFerrow && hasQuay {
-				release()
+	inBubble(t, func(t *testing.T) {
+		m := &market{minimum: flat(baseFee), suggested: baseFee}
+		var asked sync.Map
+		bothAsked := make(chan struct{})
+		release := sync.OnceFunc(func() { close(bothAsked) })
+		server := memnet.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost && r.URL.Path != "/" {
+				asked.Store(r.URL.Path, true)
+				_, hasFerrow := asked.Load("/chain/ferrow")
+				if _, hasQuay := asked.Load("/chain/quay"); hasFerrow && hasQuay {
+					release()
+				}
+				<-bothAsked
 			}
-			<-bothAsked
+			m.ServeHTTP(w, r)
+		}))
+		defer release()
+		nonces := map[string]uint64{}
+		p := clientOf(server.URL).Pipeline(t.Context(), key)
+		if err := p.learnNonces([]Call{{Chain: "ferrow"}, {Chain: "quay"}, {Chain: "ferrow"}}, nonces); err != nil || len(nonces) != 2 {
+			t.Errorf("the nonces are %v: %v", nonces, err)
 		}
-		m.ServeHTTP(w, r)
-	}))
-	defer server.Close()
-	defer release()
-	nonces := map[string]uint64{}
-	p := clientOf(server.URL).Pipeline(t.Context(), key)
-	if err := p.learnNonces([]Call{{Chain: "ferrow"}, {Chain: "quay"}, {Chain: "ferrow"}}, nonces); err != nil || len(nonces) != 2 {
-		t.Errorf("the nonces are %v: %v", nonces, err)
-	}
+	})
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/memnet"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -113,55 +113,54 @@ func (c *contest) serve(t *testing.T) string {
 	if slices.Contains(c.Nonces, "pruned") {
 		earliest["number"] = "0x64"
 	}
-	server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+	server := memnet.NewServer(t, handlerOf(jsonrpc.Methods{
 		"keelhaul_network": scripted(networkJSON), "keelhaul_slots": scripted([]object{}),
 		"keelhaul_promise": locked(c.promise), "keelhaul_getVerdict": scripted(verdict),
 		"eth_getTransactionCount": locked(c.finalNonce), "eth_getTransactionReceipt": locked(c.inclusion),
 		"eth_getBlockByNumber": scripted(earliest),
 	}))
-	t.Cleanup(server.Close)
 	return server.URL
 }
 
 func TestAReplacementSaysWhichTransactionsHaveLanded(t *testing.T) {
-	t.Parallel()
 	for _, c := range readCases[*contest](t, "replacements.json") {
 		t.Run(c.Name, func(t *testing.T) {
-			t.Parallel()
-			c.admitted = map[uint64]common.Hash{}
-			give := func(nonce uint64, to common.Address, value, feeCap int64) {
-				c.originals = append(c.originals, types.MustSignNewTx(key, types.LatestSignerForChainID(common.Big1), &types.DynamicFeeTx{
-					ChainID: common.Big1, Nonce: nonce, To: &to, Value: big.NewInt(value), Gas: 21_000,
-					GasFeeCap: big.NewInt(feeCap), GasTipCap: big.NewInt(5e8),
-				}))
-			}
-			for nonce := range uint64(len(c.Nonces)) {
-				give(nonce, common.Address{1}, 7, 1e9)
-			}
-			switch c.Nonces[0] {
-			case "earlier":
-				give(0, crypto.PubkeyToAddress(key.PublicKey), 0, 2e9)
-			case "copy":
-				give(0, common.Address{1}, 7, 2e9)
-			}
-			client := clientOf(c.serve(t))
-			replace := func() (*Replacement, error) { return client.Cancel(t.Context(), key, c.originals, 0) }
-			if c.Replaces {
-				replace = func() (*Replacement, error) { return client.Replace(t.Context(), key, c.originals, Options{}) }
-			}
-			got, err := replace()
-			if reason, _ := errors.AsType[Reason](err); got == nil || reason != c.Reason || (err == nil) != (reason == "") {
-				t.Fatalf("got %+v, %v", got, err)
-			}
-			if got.Winner != c.Winner || !slices.Equal(got.Originals, c.Originals) {
-				t.Errorf("got %+v, %v", got, err)
-			}
-			if last := got.Txs[len(got.Txs)-1]; (last.Value().Sign() > 0) != c.Replaces {
-				t.Errorf("the new transaction sends %s wei", last.Value())
-			}
-			if fates, err := client.Fates(t.Context(), c.originals); fmt.Sprint(fates, err) != fmt.Sprint(c.Originals, nil) {
-				t.Errorf("a later look-up says %v, %v", fates, err)
-			}
+			inBubble(t, func(t *testing.T) {
+				c.admitted = map[uint64]common.Hash{}
+				give := func(nonce uint64, to common.Address, value, feeCap int64) {
+					c.originals = append(c.originals, types.MustSignNewTx(key, types.LatestSignerForChainID(common.Big1), &types.DynamicFeeTx{
+						ChainID: common.Big1, Nonce: nonce, To: &to, Value: big.NewInt(value), Gas: 21_000,
+						GasFeeCap: big.NewInt(feeCap), GasTipCap: big.NewInt(5e8),
+					}))
+				}
+				for nonce := range uint64(len(c.Nonces)) {
+					give(nonce, common.Address{1}, 7, 1e9)
+				}
+				switch c.Nonces[0] {
+				case "earlier":
+					give(0, crypto.PubkeyToAddress(key.PublicKey), 0, 2e9)
+				case "copy":
+					give(0, common.Address{1}, 7, 2e9)
+				}
+				client := clientOf(c.serve(t))
+				replace := func() (*Replacement, error) { return client.Cancel(t.Context(), key, c.originals, 0) }
+				if c.Replaces {
+					replace = func() (*Replacement, error) { return client.Replace(t.Context(), key, c.originals, Options{}) }
+				}
+				got, err := replace()
+				if reason, _ := errors.AsType[Reason](err); got == nil || reason != c.Reason || (err == nil) != (reason == "") {
+					t.Fatalf("got %+v, %v", got, err)
+				}
+				if got.Winner != c.Winner || !slices.Equal(got.Originals, c.Originals) {
+					t.Errorf("got %+v, %v", got, err)
+				}
+				if last := got.Txs[len(got.Txs)-1]; (last.Value().Sign() > 0) != c.Replaces {
+					t.Errorf("the new transaction sends %s wei", last.Value())
+				}
+				if fates, err := client.Fates(t.Context(), c.originals); fmt.Sprint(fates, err) != fmt.Sprint(c.Originals, nil) {
+					t.Errorf("a later look-up says %v, %v", fates, err)
+				}
+			})
 		})
 	}
 }

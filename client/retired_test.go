@@ -141,16 +141,18 @@ func TestARetiredKeysReceiptIsNotCalledForgedWithoutASettlementBlock(t *testing.
 }
 
 func TestACheckAgainstAnOldListOfSignersRejectsWhatTheyMayNotBind(t *testing.T) {
-	saved := network
-	saved.Settlement = SettlementHead{Number: 500, Time: started.Add(500 * time.Second)}
-	err := saved.Check(receipt(), Request{Txs: txs, Answered: time.Now()})
-	if !errors.Is(err, promise.ErrInvalidReceipt) || !strings.Contains(err.Error(), "newer network") {
-		t.Errorf("a receipt that has just arrived got %v", err)
-	}
-	if got, err := saved.CheckAsOf(receipt(), Request{Txs: txs}); err != nil || got != (Validity{500, true}) {
-		t.Errorf("without its time of arrival, it got %+v, %v", got, err)
-	}
-	if got, err := network.VerifyAsOf(receipt()); err != nil || got != (Validity{800, false}) {
-		t.Errorf("against a recent list, it got %+v, %v", got, err)
-	}
+	inBubble(t, func(t *testing.T) {
+		saved := network
+		saved.Settlement = SettlementHead{Number: 500, Time: started.Add(500 * time.Second)}
+		err := saved.Check(receipt(), Request{Txs: txs, Answered: time.Now()})
+		if !errors.Is(err, promise.ErrInvalidReceipt) || !strings.Contains(err.Error(), "newer network") {
+			t.Errorf("a receipt that has just arrived got %v", err)
+		}
+		if got, err := saved.CheckAsOf(receipt(), Request{Txs: txs}); err != nil || got != (Validity{500, true}) {
+			t.Errorf("without its time of arrival, it got %+v, %v", got, err)
+		}
+		if got, err := network.VerifyAsOf(receipt()); err != nil || got != (Validity{800, false}) {
+			t.Errorf("against a recent list, it got %+v, %v", got, err)
+		}
+	})
 }
