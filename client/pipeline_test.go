@@ -24,39 +24,45 @@ func TestTheDefaultGasIsTheLeastThatGatewaysAccept(t *testing.T) {
 }
 
 func TestAnEqualCallIsAnotherTransaction(t *testing.T) {
-	m := &market{minimum: flat(baseFee), suggested: baseFee}
-	for range 2 {
-		m.promised = nil // The promise has broken, so its nonce is free again.
-		if err := sendTogether(m.pipeline(t), Call{})[0]; err != nil || pricePaid(m.promised[0]) != baseFee {
-			t.Fatalf("paid %v: %v", m.pricesPaid(), err)
+	inBubble(t, func(t *testing.T) {
+		m := &market{minimum: flat(baseFee), suggested: baseFee}
+		for range 2 {
+			m.promised = nil // The promise has broken, so its nonce is free again.
+			if err := sendTogether(m.pipeline(t), Call{})[0]; err != nil || pricePaid(m.promised[0]) != baseFee {
+				t.Fatalf("paid %v: %v", m.pricesPaid(), err)
+			}
 		}
-	}
-	if m.offered[0].Hash() == m.offered[1].Hash() {
-		t.Error("the second payment would get the receipt of the first")
-	}
+		if m.offered[0].Hash() == m.offered[1].Hash() {
+			t.Error("the second payment would get the receipt of the first")
+		}
+	})
 }
 
 func TestSendCopiesItsArguments(t *testing.T) {
-	m := &market{minimum: flat(baseFee), suggested: baseFee}
-	p := m.pipeline(t)
-	p.isDispatchDue = true // This makes Send only queue the request.
-	amount, data := big.NewInt(1), []byte{1}
-	future := p.Send(Options{MinPenalty: amount}, Call{Chain: "ferrow", Value: amount, Tip: amount, Data: data})
-	amount.SetInt64(1e18)
-	data[0] = 2
-	p.dispatch()
-	_, err := future.Wait()
-	if tx := future.Txs()[0]; err != nil || tx.Value().Int64() != 1 || pricePaid(tx) != baseFee+1 || tx.Data()[0] != 1 {
-		t.Errorf("sent %d wei at the price %d with the data %x: %v", tx.Value(), pricePaid(tx), tx.Data(), err)
-	}
+	inBubble(t, func(t *testing.T) {
+		m := &market{minimum: flat(baseFee), suggested: baseFee}
+		p := m.pipeline(t)
+		p.isDispatchDue = true // This makes Send only queue the request.
+		amount, data := big.NewInt(1), []byte{1}
+		future := p.Send(Options{MinPenalty: amount}, Call{Chain: "ferrow", Value: amount, Tip: amount, Data: data})
+		amount.SetInt64(1e18)
+		data[0] = 2
+		p.dispatch()
+		_, err := future.Wait()
+		if tx := future.Txs()[0]; err != nil || tx.Value().Int64() != 1 || pricePaid(tx) != baseFee+1 || tx.Data()[0] != 1 {
+			t.Errorf("sent %d wei at the price %d with the data %x: %v", tx.Value(), pricePaid(tx), tx.Data(), err)
+		}
+	})
 }
 
 func TestAnOversizedCallDoesNotReachTheBatch(t *testing.T) {
-	m := &market{minimum: flat(baseFee), suggested: baseFee}
-	errs := sendTogether(m.pipeline(t), Call{Data: make([]byte, 1<<20)}, Call{})
-	if !errors.Is(errs[0], ErrTooLarge) || errs[1] != nil || len(m.offered) != 1 {
-		t.Errorf("got %v, and %d transactions were sent", errs, len(m.offered))
-	}
+	inBubble(t, func(t *testing.T) {
+		m := &market{minimum: flat(baseFee), suggested: baseFee}
+		errs := sendTogether(m.pipeline(t), Call{Data: make([]byte, 1<<20)}, Call{})
+		if !errors.Is(errs[0], ErrTooLarge) || errs[1] != nil || len(m.offered) != 1 {
+			t.Errorf("got %v, and %d transactions were sent", errs, len(m.offered))
+		}
+	})
 }
 
 func TestABundlesNoncesAreAskedForAtOnce(t *testing.T) {
