@@ -89,6 +89,10 @@ func (s *segment) readIndex(fsys FS, path string) (ends []int64, err error) {
 // isUnreadable reports whether a read has failed because the bytes are gone.
 func isUnreadable(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) }
 
+// IsDamage reports whether a read has found wrong bytes, or a sector that the disk cannot read. The latter may pass, so only
+// what can be made or fetched again may be replaced for it.
+func IsDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) }
+
 // skipHole is for a segment whose next record is bad. It notes the hole, and reports whether the scan can go on.
 func (s *segment) skipHole(in *scanBuffer, ends []int64) (goesOn bool, err error) {
 	for count := len(s.records) + 1; count < len(ends); count++ {

@@ -90,7 +90,7 @@ func (x *Index) tables() []*table {
 
 // noteDamage reports whether an error means that the run must be built again, and if so has Keep do that.
 func (r *run) noteDamage(err error) bool {
-	if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
+	if disk.IsDamage(err) || errors.Is(err, fs.ErrNotExist) {
 		r.isDamaged.Store(true)
 	}
 	return r.isDamaged.Load()

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -135,6 +136,41 @@ func TestADamagedRunIsNeverTakenForAnAbsence(t *testing.T) {
 		update(t, x)
 		wantAll(t, x, blocks)
 	}
+}
+
+// badSectorFS cannot read one file.
+type badSectorFS struct {
+	disk.FS
+	path string
+}
+
+type unreadableFile struct{ disk.File }
+
+func (unreadableFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
+func (fsys *badSectorFS) OpenFile(path string, flags int) (disk.File, error) {
+	f, err := fsys.FS.OpenFile(path, flags)
+	if path == fsys.path {
+		return unreadableFile{f}, err
+	}
+	return f, err
+}
+
+// Guarantees: G24.
+func TestARunWithAnUnreadableSectorIsBuiltAgain(t *testing.T) {
+	blocks := makeBlocks(t, 0, 9, 200)
+	x := openSmall(t, t.TempDir(), storeOf(t, blocks))
+	damaged := x.runs[1]
+	x.fsys = &badSectorFS{x.fsys, damaged.path}
+	_, unsearched, err := x.Find(OfAddress(rulestest.Alice), At(1, 0), 9, math.MaxInt)
+	if err != nil || !slices.Equal(unsearched, []store.Span{damaged.Span}) {
+		t.Errorf("unsearched are %v, not %v: %v", unsearched, damaged.Span, err)
+	}
+	x.fsys = disk.OS // A new file lies in other sectors.
+	if update(t, x); slices.Contains(x.runs, damaged) {
+		t.Error("the run is still in use")
+	}
+	wantAll(t, x, blocks)
 }
 
 func TestTheIndexOfAnotherRecordIsBuiltAgain(t *testing.T) {

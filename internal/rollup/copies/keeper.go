@@ -164,7 +164,7 @@ type checkpointHead struct {
 }
 
 // IsLost reports whether an error of disk.ReadFile means that the file is missing or damaged.
-func IsLost(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) }
+func IsLost(err error) bool { return errors.Is(err, fs.ErrNotExist) || disk.IsDamage(err) }
 
 func (k *Keeper) loadInTurn(ctx context.Context) error {
 	if k.LoadTurn == nil {
