@@ -233,15 +233,17 @@ func (p *pager) addVerdicts() error {
 		}
 		passed += span.Count
 	}
-	others := append(verdicts.Tracked, verdicts.Broken...)
-	for ; uint64(p.Next.Skip)-passed < uint64(len(others)); p.Next.Skip++ {
-		if p.full() {
-			return nil
+	for _, outcomes := range [][]record.PromiseOutcome{verdicts.Tracked, verdicts.Broken} {
+		for ; uint64(p.Next.Skip)-passed < uint64(len(outcomes)); p.Next.Skip++ {
+			if p.full() {
+				return nil
+			}
+			v := &outcomes[uint64(p.Next.Skip)-passed]
+			if p.admit(v.Beneficiary, verdictBytes) {
+				p.addVerdict(v)
+			}
 		}
-		v := &others[uint64(p.Next.Skip)-passed]
-		if p.admit(v.Beneficiary, verdictBytes) {
-			p.addVerdict(v)
-		}
+		passed += uint64(len(outcomes))
 	}
 	*p.from, p.Next.Skip = *p.from+1, 0
 	return nil

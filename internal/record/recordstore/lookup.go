@@ -7,7 +7,6 @@ import (
 	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
@@ -40,25 +39,6 @@ func (s *Store) Encoded(number uint64) ([]byte, error) {
 		return nil, err
 	}
 	return s.read(number, 0, idx.Size)
-}
-
-// BlockVerdicts returns what was decided at the end of a block, and the block's time.
-func (s *Store) BlockVerdicts(number uint64) (verdicts *record.BlockVerdicts, timeMs uint64, err error) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	idx, err := s.index(number)
-	if err != nil {
-		return nil, 0, err
-	}
-	encoded := s.newestVerdicts
-	if isNewest := s.cached(number) != nil && s.cached(number+1) == nil; !isNewest || encoded == nil {
-		encoded = make([]byte, max(0, s.log.Len(number)-int(idx.start+idx.Size)))
-		if err := s.readAt(number, encoded, idx.start+idx.Size); err != nil {
-			return nil, 0, err
-		}
-	}
-	verdicts = new(record.BlockVerdicts)
-	return verdicts, idx.TimeMs, rlp.DecodeBytes(encoded, verdicts)
 }
 
 // Statement returns the recorded promise with that sequence number, or nil, and the block that holds it.

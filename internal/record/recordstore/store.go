@@ -1,7 +1,7 @@
 // Package recordstore keeps the settlement record on a disk. A Store holds blocks, each with the verdicts that were
 // reached at its end. It implements rules.History.
 //
-// store.go adds and prunes blocks, and index.go has their form on the disk. lookup.go reads. holes.go has the blocks
+// store.go adds and prunes blocks, and index.go has their form on the disk. lookup.go and verdicts.go read. holes.go has the blocks
 // that are missing or damaged, and their repair. excerpts.go shows parts of old blocks, and bridges.go lets it cross holes.
 //
 // Invariants:
@@ -18,6 +18,8 @@ import (
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/store"
@@ -41,6 +43,9 @@ type Store struct {
 	log *store.Log
 	// bridges has some places within holes, by block number, and bridged has the store.Span of each such hole.
 	bridges, bridged sync.Map
+	// largeVerdicts has the verdicts of the last few large blocks that were asked for, by their hashes.
+	largeVerdicts *lru.Cache[common.Hash, *record.BlockVerdicts]
+	decoding      singleflight.Group
 
 	mu          sync.RWMutex
 	first, last uint64                         // the range of the retained blocks, holes included
@@ -62,7 +67,7 @@ func Open(dir string, options disk.Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{log: log}
+	s := &Store{log: log, largeVerdicts: lru.NewCache[common.Hash, *record.BlockVerdicts](keptLargeVerdicts)}
 	if log.First() == 0 && !options.ReadOnly {
 		err = log.Reset(1)
 	}

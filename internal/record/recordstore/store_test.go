@@ -3,6 +3,7 @@ package recordstore
 import (
 	"errors"
 	"reflect"
+	"runtime"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -145,5 +146,31 @@ func TestALoweredLimitKeepsAsMuchAsItAllows(t *testing.T) {
 	must(t, s.Prune(blocks, limit, blocks))
 	if size := s.log.Size(); size < limit || size > limit+128<<10 {
 		t.Fatalf("%d bytes are left under a limit of %d", size, limit)
+	}
+}
+
+// Guarantees: G26.
+func TestTheVerdictsOfALargeBlockAreDecodedOnceForAllItsPages(t *testing.T) {
+	s, err := Open(t.TempDir(), disk.Options{})
+	must(t, err)
+	defer s.Close()
+	for number := uint64(1); number <= 3; number++ {
+		verdicts := &record.BlockVerdicts{Digest: common.Hash{byte(number)}, Broken: make([]record.PromiseOutcome, 20_000)}
+		must(t, s.Append(blockAt(t, s, number, 1), verdicts))
+	}
+	readAll := func() {
+		for number := uint64(1); number <= 3; number++ {
+			verdicts, _, err := s.BlockVerdicts(number)
+			if must(t, err); verdicts.Digest != (common.Hash{byte(number)}) || len(verdicts.Broken) != 20_000 {
+				t.Fatalf("block %d has the digest %s", number, verdicts.Digest)
+			}
+		}
+	}
+	readAll()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	readAll()
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > largeVerdictsBytes {
+		t.Errorf("reading them again takes %d bytes", after.TotalAlloc-before.TotalAlloc)
 	}
 }
