@@ -54,20 +54,25 @@ func (s *Store) sendRoots(w io.Writer, span store.Span) error {
 	return err
 }
 
-// bridge lets the excerpts of earlier blocks cross the holes, with the roots on this disk or else with another node's. An error
-// is that of the disk.
+// bridge lets the excerpts of earlier blocks cross the holes, with the roots on this disk, or else with those that most
+// nodes have, or with any one's. An error is that of the disk.
 func (s *Store) bridge(ctx context.Context, holes []store.Span) error {
 	own := func(_ context.Context, span store.Span) ([]byte, error) { return s.checkpoints.roots.read(span) }
 	for _, hole := range holes {
 		if !s.blocks.NeedsBridge(hole) || hole.Last-hole.First > keptRoots || s.blocks.Bridge(hole, allRoots(ctx, own, hole)) {
 			continue
 		}
-		for _, source := range s.rootSources() {
-			if roots := allRoots(ctx, source, hole); s.blocks.Bridge(hole, roots) {
-				if err := s.checkpoints.roots.write(hole.First, roots); err != nil {
-					return err
-				}
-				break
+		var versions [][]byte
+		for _, source := range append(s.rootSources(), own) {
+			if roots := allRoots(ctx, source, hole); roots != nil {
+				versions = append(versions, roots)
+			}
+		}
+		commonest, _ := commonestRoots(versions)
+		versions = append(versions, commonest)
+		if i := slices.IndexFunc(versions, func(roots []byte) bool { return s.blocks.Bridge(hole, roots) }); i >= 0 {
+			if err := s.checkpoints.roots.write(hole.First, versions[i]); err != nil {
+				return err
 			}
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -49,19 +51,24 @@ func lackedExcerpts(g *rulestest.Game, f *Store, last promise.BlockNumber) (lack
 	return lacked
 }
 
-// awaitExcerpts lets a Store repair itself, with no peer that has any block, until it lacks no excerpt.
-func awaitExcerpts(t *testing.T, g *rulestest.Game, f *Store, last promise.BlockNumber) {
+// repairUntil lets a Store repair itself, with no peer that has any block, until a condition holds.
+func repairUntil(t *testing.T, f *Store, holds func() bool) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	ended := make(chan error, 1)
 	go func() { ended <- f.KeepRepairing(ctx, func() []store.Peer { return nil }) }()
-	for lackedExcerpts(g, f, last) > 0 && ctx.Err() == nil {
+	for !holds() && ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
 	cancel()
-	if must(t, <-ended); lackedExcerpts(g, f, last) > 0 {
-		t.Fatalf("%d excerpts are lacking", lackedExcerpts(g, f, last))
+	if must(t, <-ended); !holds() {
+		t.Fatal("the repair has not brought what is lacking")
 	}
+}
+
+func awaitExcerpts(t *testing.T, g *rulestest.Game, f *Store, last promise.BlockNumber) {
+	t.Helper()
+	repairUntil(t, f, func() bool { return lackedExcerpts(g, f, last) == 0 })
 }
 
 // Guarantees: G37, G48.
@@ -69,18 +76,9 @@ func TestAGapInAnArchiveEndsNoLateClaimOfAnEarlierBlock(t *testing.T) {
 	t.Parallel()
 	const awayAfter = 37
 	g, dir := gameWithALegInEachBlock(t), t.TempDir()
-	network := &config.Network{Genesis: g.Config, Topology: config.Topology{Tuning: config.DefaultTuning()}}
-	member, mux := storetest.FilledStore(t, g, 1, g.Height), http.NewServeMux()
-	member.ServeRecord(mux, network, func() bool { return true })
+	member := storetest.FilledStore(t, g, 1, g.Height)
 	lying := func(w http.ResponseWriter, _ *http.Request) { w.Write(bytes.Repeat([]byte{7}, 1<<16)) }
-	for i, handler := range []http.Handler{http.HandlerFunc(lying), mux} {
-		onlyRoots := http.NewServeMux()
-		onlyRoots.Handle(api.RootsPath, handler)
-		server := httptest.NewServer(onlyRoots)
-		defer server.Close()
-		node := config.Node{Name: "settlement-" + "12"[i:i+1], Role: config.Settlement, HTTP: strings.TrimPrefix(server.URL, "http://")}
-		network.Nodes = append(network.Nodes, node)
-	}
+	network := networkOfRoots(t, g, http.HandlerFunc(lying), handlerOf(g, member))
 	must(t, KeepForGood(disk.OS, dir))
 	storetest.Fill(t, g, dir, 1, awayAfter)
 	archive, err := Open(t.Context(), network, "oracle-1", dir, slog.New(slog.DiscardHandler))
@@ -126,4 +124,92 @@ func TestOnlyAnArchiveKeepsAllRoots(t *testing.T) {
 			t.Errorf("there are %d files, want %d; error: %v", len(files), want, err)
 		}
 	}
+}
+
+// networkOfRoots has a member for each handler, which serves only its roots.
+func networkOfRoots(t *testing.T, g *rulestest.Game, handlers ...http.Handler) *config.Network {
+	network := &config.Network{Genesis: g.Config, Topology: config.Topology{Tuning: config.DefaultTuning()}}
+	for i, handler := range handlers {
+		onlyRoots := http.NewServeMux()
+		onlyRoots.Handle(api.RootsPath, handler)
+		server := httptest.NewServer(onlyRoots)
+		t.Cleanup(server.Close)
+		node := config.Node{Name: fmt.Sprint("settlement-", i+1), Role: config.Settlement, HTTP: strings.TrimPrefix(server.URL, "http://")}
+		network.Nodes = append(network.Nodes, node)
+	}
+	return network
+}
+
+func handlerOf(g *rulestest.Game, s *Store) http.Handler {
+	mux := http.NewServeMux()
+	s.ServeRecord(mux, &config.Network{Genesis: g.Config}, func() bool { return true })
+	return mux
+}
+
+// ask returns what a handler answers to a request.
+func ask(t *testing.T, handler http.Handler, uri string) []byte {
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	response, err := server.Client().Get(server.URL + uri)
+	must(t, err)
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	must(t, err)
+	return answer
+}
+
+// edited serves the roots of a handler after a change.
+func edited(t *testing.T, handler http.Handler, edit func(roots []byte)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		roots := ask(t, handler, r.RequestURI)
+		edit(roots)
+		w.Write(roots)
+	})
+}
+
+// archiveWithAGap returns an archive that has the blocks up to awayAfter, and then those that a pruning member has.
+func archiveWithAGap(t *testing.T, g *rulestest.Game, network *config.Network, member *Store, awayAfter uint64) *Store {
+	dir := t.TempDir()
+	must(t, KeepForGood(disk.OS, dir))
+	storetest.Fill(t, g, dir, 1, awayAfter)
+	archive, err := Open(t.Context(), network, "oracle-1", dir, slog.New(slog.DiscardHandler))
+	must(t, err)
+	t.Cleanup(func() { archive.Close() })
+	_, err = archive.Pull(t.Context(), sourceOf(member, intact), time.Minute)
+	must(t, err)
+	archive.ConsultMembers(network, "oracle-1")
+	return archive
+}
+
+// Guarantees: G23, G37.
+func TestMembersThatAreReplacedInTurnKeepTheRootsOfPrunedBlocks(t *testing.T) {
+	t.Parallel()
+	g := gameWithALegInEachBlock(t)
+	member := storetest.FilledStore(t, g, 1, g.Height)
+	rootsAt := func(s *Store) []byte { return ask(t, handlerOf(g, s), api.RootsPath+"?first=1&last=128") }
+	want := rootsAt(member)
+	for range 2 {
+		successor := storetest.OpenStore(t, g, t.TempDir(), 1)
+		defer successor.Close()
+		_, err := successor.Pull(t.Context(), sourceOf(member, intact), time.Minute)
+		if must(t, err); bytes.Equal(rootsAt(successor), want) {
+			t.Fatal("the new disk has every block")
+		}
+		successor.ConsultMembers(networkOfRoots(t, g, handlerOf(g, member)), "settlement-9")
+		repairUntil(t, successor, func() bool { return bytes.Equal(rootsAt(successor), want) })
+		member = successor
+	}
+	awaitExcerpts(t, g, archiveWithAGap(t, g, networkOfRoots(t, g, handlerOf(g, member)), member, 37), 37)
+}
+
+// Guarantees: G37.
+func TestAGapIsBridgedThoughEveryMemberLacksOrHasDamagedSomeRoot(t *testing.T) {
+	t.Parallel()
+	g := gameWithALegInEachBlock(t)
+	member := storetest.FilledStore(t, g, 1, g.Height)
+	network := networkOfRoots(t, g,
+		edited(t, handlerOf(g, member), func(roots []byte) { roots[0] ^= 1 }),
+		edited(t, handlerOf(g, member), func(roots []byte) { roots[40] ^= 1 }),
+		edited(t, handlerOf(g, member), func(roots []byte) { clear(roots[64:]) }))
+	awaitExcerpts(t, g, archiveWithAGap(t, g, network, member, 37), 37)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/store"
@@ -58,8 +59,16 @@ func (s *Store) repairState(ctx context.Context, peers []store.Peer) error {
 	return s.regainState(ctx)
 }
 
-// KeepRepairing finds and fills the holes of a Whole Store, beside the writer, until ctx ends. Every error is ErrFatal.
+// KeepRepairing finds and fills the holes of a Whole Store, and fetches the roots that it lacks, beside the writer, until ctx ends.
+// Every error is ErrFatal.
 func (s *Store) KeepRepairing(ctx context.Context, peers func() []store.Peer) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return s.keepFillingRoots(ctx) })
+	tasks.Go(func() error { return s.keepFillingHoles(ctx, peers) })
+	return tasks.Wait()
+}
+
+func (s *Store) keepFillingHoles(ctx context.Context, peers func() []store.Peer) error {
 	var askedAt time.Time
 	var scrubber disk.Scrubber
 	for ctx.Err() == nil {

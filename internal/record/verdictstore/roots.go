@@ -46,7 +46,7 @@ func firstFileOf(span store.Span) store.Span {
 
 func offsetOfRoot(number uint64) int64 { return int64(number % rootsPerFile * rootBytes) }
 
-// read returns the roots of firstFileOf a span, which is not empty.
+// read returns the roots of firstFileOf a span, which is not empty. Those that the disk cannot read are not known.
 func (r *rootFiles) read(span store.Span) ([]byte, error) {
 	roots := make([]byte, (firstFileOf(span).Last+1-span.First)*rootBytes)
 	f, err := r.fsys.OpenFile(r.pathOf(span.First), os.O_RDONLY)
@@ -56,7 +56,10 @@ func (r *rootFiles) read(span store.Span) ([]byte, error) {
 		return nil, err
 	}
 	defer f.Close()
-	if _, err := f.ReadAt(roots, offsetOfRoot(span.First)); err != nil && !errors.Is(err, io.EOF) {
+	switch _, err := f.ReadAt(roots, offsetOfRoot(span.First)); {
+	case disk.IsDamage(err):
+		clear(roots)
+	case err != nil && !errors.Is(err, io.EOF):
 		return nil, err
 	}
 	return roots, nil
