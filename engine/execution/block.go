@@ -53,6 +53,8 @@ type outcome struct {
 	revertData  []byte
 	revertBytes int
 	mark        api.ResultMark // of the block up to this leg
+	// storedIn is nil, unless the outcome has been read from the database. That block then has its receipt.
+	storedIn *storedBlock
 }
 
 // reads is a block's reader of the view below it. It notes each value, since the block's outcomes and writes follow from

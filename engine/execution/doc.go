@@ -9,6 +9,7 @@
 //     the seal takes its writes only if the true parent has those values. Otherwise the seal executes the block itself. So
 //     a wrong forecast costs time, and never a wrong block.
 //   - The EVM takes a failed read for an empty account. So nothing is taken from a state before its error has been checked.
+//   - A seal reads a flat copy of the state, and checks each value that it replaces against the parent's root (oldvalues.go).
 //   - A block becomes the head only after its whole state has been given to the database, whose log keeps that order. After
 //     a kill the head may be older, and the node then has it seal the rest again, from its own log.
 //   - A result is given only if no forecast can change it (results.go).

@@ -3,6 +3,7 @@ package execution
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/ethdb"
 	"github.com/ethereum/go-ethereum/triedb"
 
+	"github.com/keelhaul/keelhaul/engine/damage"
 	"github.com/keelhaul/keelhaul/engine/pruning"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
@@ -22,6 +24,9 @@ import (
 
 // An Engine executes the legs of one chain. Its methods of two arguments are those of package engineapi, for net/rpc.
 type Engine struct {
+	// OnDamage, unless it is nil, is told when the database lacks what it must have, or contradicts itself.
+	OnDamage func(error)
+
 	chain  *core.BlockChain
 	db     ethdb.Database
 	pruner *pruning.Pruner
@@ -29,6 +34,8 @@ type Engine struct {
 	nodes cachedNodes
 	tries *triedb.Database
 	code  *state.CodeDB
+	// stored serves the clients' reads of sealed blocks.
+	stored *blockCache
 
 	plan     atomic.Pointer[plan]
 	wake     chan struct{} // tells the executor to follow the plan
@@ -65,7 +72,7 @@ var errNotFed = errors.New("the node has yet to name its open blocks")
 func New(chain *core.BlockChain, db ethdb.Database, pruner *pruning.Pruner) *Engine {
 	e := &Engine{chain: chain, db: db, pruner: pruner, wake: make(chan struct{}, 1), changed: make(chan struct{}), err: errNotFed}
 	e.blocks, e.nodes, e.code = map[uint64]*block{}, cachedNodes{db, fastcache.New(nodeCacheBytes)}, state.NewCodeDB(db)
-	e.tries, e.sealWait = triedb.NewDatabase(e.nodes, triedb.HashDefaults), defaultSealWait
+	e.tries, e.sealWait, e.stored = triedb.NewDatabase(e.nodes, triedb.HashDefaults), defaultSealWait, newBlockCache()
 	e.plan.Store(new(plan))
 	return e
 }
@@ -110,6 +117,15 @@ func (e *Engine) run(ctx context.Context) {
 			maps.DeleteFunc(e.blocks, func(number uint64, _ *block) bool { return p.block(number) == nil })
 		})
 	}
+}
+
+// damaged returns the error for a database that is damaged, unless OnDamage ends the process.
+func (e *Engine) damaged(cause error) error {
+	err := fmt.Errorf("%w: %w", damage.ErrCorrupt, cause)
+	if e.OnDamage != nil {
+		e.OnDamage(err)
+	}
+	return err
 }
 
 // update calls change with the lock held, and wakes those that wait.

@@ -31,13 +31,14 @@ var pendingMethods = []string{
 // backendField is the name of the backend in the library's services.
 const backendField = "b"
 
-// Reads is the JSON-RPC service of the reads at "pending".
+// Reads is the JSON-RPC service of the reads at "pending", and of those of stored blocks.
 type Reads struct {
 	engine  *Engine
 	backend *eth.EthAPIBackend
-	methods map[string]stockMethod // by the name in JSON-RPC
-	gasCap  uint64                 // for one call
-	stored  storedResults
+	// methods has pendingMethods, and storedMethods those of its name, by their names in JSON-RPC.
+	methods, storedMethods map[string]stockMethod
+	gasCap                 uint64 // for one call
+	marks                  *markCache
 }
 
 type stockMethod struct {
@@ -47,23 +48,30 @@ type stockMethod struct {
 
 // NewReads returns the service. It fails if the library's services have changed their form.
 func NewReads(e *Engine, library *eth.Ethereum) (*Reads, error) {
-	r := &Reads{engine: e, backend: library.APIBackend, methods: map[string]stockMethod{}, stored: newStoredResults()}
-	r.gasCap = r.backend.RPCGasCap()
-	for _, name := range pendingMethods {
+	r := &Reads{engine: e, backend: library.APIBackend, gasCap: library.APIBackend.RPCGasCap(), marks: newMarkCache()}
+	var errs [2]error
+	r.methods, errs[0] = findMethods(library, pendingMethods)
+	r.storedMethods, errs[1] = findMethods(library, storedMethods)
+	return r, errors.Join(errs[:]...)
+}
+
+func findMethods(library *eth.Ethereum, names []string) (map[string]stockMethod, error) {
+	methods := map[string]stockMethod{}
+	for _, name := range names {
 		inRPC := "eth_" + strings.ToLower(name[:1]) + name[1:]
 		for _, api := range library.APIs() {
 			service := reflect.ValueOf(api.Service)
 			method, hasMethod := service.Type().MethodByName(name)
 			field, hasField := service.Type().Elem().FieldByName(backendField)
 			if api.Namespace == "eth" && hasMethod && hasField && reflect.TypeFor[pendingBackend]().AssignableTo(field.Type) {
-				r.methods[inRPC] = stockMethod{service.Elem(), method}
+				methods[inRPC] = stockMethod{service.Elem(), method}
 			}
 		}
-		if _, found := r.methods[inRPC]; !found {
+		if _, found := methods[inRPC]; !found {
 			return nil, fmt.Errorf("this version of go-ethereum has no %s whose backend can be replaced", inRPC)
 		}
 	}
-	return r, nil
+	return methods, nil
 }
 
 // AtPending calls a method on the state after all legs that have run, whichever block its parameters name.

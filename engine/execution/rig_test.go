@@ -44,6 +44,8 @@ type rig struct {
 	nonce   uint64 // Alice's next
 	certain int    // for each feed
 	retain  engineapi.Retention
+	// flatCacheMiB, unless it is 0, gives the next engine a flat copy of its state.
+	flatCacheMiB int
 }
 
 // A faultyDB can fail one read of the state, and shows each write.
@@ -94,16 +96,17 @@ func firstBlock(t *testing.T) *statecopy.Genesis {
 	return &first
 }
 
-func openChain(t *testing.T, db ethdb.Database) *core.BlockChain {
+func openChain(t *testing.T, db ethdb.Database, flatCacheMiB int) *core.BlockChain {
 	// Without caches, every read reaches the database.
 	config := &core.BlockChainConfig{ArchiveMode: true, StateScheme: rawdb.HashScheme, TxLookupLimit: -1}
+	config.SnapshotLimit, config.SnapshotWait = flatCacheMiB, true
 	chain := must(core.NewBlockChain(db, &firstBlock(t).Genesis, beacon.New(ethash.NewFaker()), config))
 	t.Cleanup(chain.Stop)
 	return chain
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{t: t, judge: openChain(t, rawdb.NewMemoryDatabase())}
+	r := &rig{t: t, judge: openChain(t, rawdb.NewMemoryDatabase(), 0)}
 	r.start(rawdb.NewMemoryDatabase())
 	return r
 }
@@ -111,7 +114,7 @@ func newRig(t *testing.T) *rig {
 // start gives the rig a new engine.
 func (r *rig) start(db ethdb.Database) {
 	r.disk = &faultyDB{Database: db}
-	chain := openChain(r.t, r.disk)
+	chain := openChain(r.t, r.disk, r.flatCacheMiB)
 	r.Engine = New(chain, r.disk, must(pruning.Open(chain, r.disk)))
 	r.tries = triedb.NewDatabase(r.disk, triedb.HashDefaults) // It has no cache either.
 	r.t.Cleanup(r.pruner.Close)

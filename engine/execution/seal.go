@@ -24,6 +24,14 @@ func (e *Engine) Seal(order *engineapi.Order, sealed *engineapi.Sealed) error {
 	if number := order.Number - 1; number < e.pruner.Kept().States || e.chain.GetCanonicalHash(number) != order.Parent {
 		return errors.New("the engine keeps no state of the block's parent")
 	}
+	err := e.seal(order, sealed)
+	if _, lacksNode := errors.AsType[*trie.MissingNodeError](err); lacksNode || errors.Is(err, errOldValue) {
+		return e.damaged(err)
+	}
+	return err
+}
+
+func (e *Engine) seal(order *engineapi.Order, sealed *engineapi.Sealed) error {
 	onParent, err := e.viewOf(order.Parent)
 	if err != nil {
 		return err

@@ -60,6 +60,8 @@ func (s sealStore) Commit(update *state.StateUpdate) error {
 	for share := range byte(nodeWriters) {
 		writers.Go(func() error { return e.writeNodes(update.Nodes, share) })
 	}
+	writers.Go(func() error { return e.checkOldAccounts(update) })
+	writers.Go(func() error { return e.checkOldSlots(update) })
 	for _, code := range update.Codes {
 		rawdb.WriteCode(e.db, code.Hash, code.Blob)
 	}

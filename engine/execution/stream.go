@@ -6,15 +6,12 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/lru"
-	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
@@ -24,12 +21,8 @@ import (
 // The engine keeps nothing for a reader of the results. The reader's cursor has a digest of what it was given, and each page begins
 // by comparing that with the results of now. So a change is noticed by whichever node is asked next, however long after it.
 
-const (
-	// A page ends at about pageBytes of JSON, or after pageBlocks blocks.
-	pageBytes, pageBlocks = 128 << 10, 1024
-	// storedBlocks is how many of the blocks that were read from the database are kept for their next page.
-	storedBlocks = 4
-)
+// A page ends at about pageBytes of JSON, or after pageBlocks blocks.
+const pageBytes, pageBlocks = 128 << 10, 1024
 
 // markAfter returns the mark of some outcomes and the one that follows them. It covers what a stored receipt has.
 func markAfter(earlier []outcome, o *outcome, blockTime uint64) api.ResultMark {
@@ -57,14 +50,11 @@ func markOf(outcomes []outcome) api.ResultMark {
 	return outcomes[len(outcomes)-1].mark
 }
 
-// storedResults caches what is read of sealed blocks that are not recent, by their hashes.
-type storedResults struct {
-	outcomes *lru.Cache[common.Hash, []outcome]
-	marks    *lru.Cache[common.Hash, api.ResultMark]
-}
+// A markCache has the marks of whole blocks that are not recent, by their hashes.
+type markCache = lru.Cache[common.Hash, api.ResultMark]
 
-func newStoredResults() storedResults {
-	return storedResults{lru.NewCache[common.Hash, []outcome](storedBlocks), lru.NewCache[common.Hash, api.ResultMark](4 * api.MaxCursorBlocks)}
+func newMarkCache() *markCache {
+	return lru.NewCache[common.Hash, api.ResultMark](4 * api.MaxCursorBlocks)
 }
 
 // ResultsAfter implements engineapi.MethodResultsAfter.
@@ -73,7 +63,7 @@ func (r *Reads) ResultsAfter(ctx context.Context, from *api.ResultCursor, final 
 	defer cancel()
 	for e := r.engine; ; {
 		e.mu.Lock()
-		p, err, changed := &pager{pendingState: e.pending, recent: e.recent, stored: r.stored}, e.err, e.changed
+		p, err, changed := &pager{pendingState: e.pending, engine: e, recent: e.recent, marks: r.marks}, e.err, e.changed
 		e.mu.Unlock()
 		if err == nil && p.sealedNumber() < uint64(final) && e.chain.GetCanonicalHash(uint64(final)) == finalHash {
 			// The pending state stays as it is for as long as the executor has a backlog, while blocks become final.
@@ -101,7 +91,8 @@ func (r *Reads) ResultsAfter(ctx context.Context, from *api.ResultCursor, final 
 type pager struct {
 	*pendingState
 	recent []sealedBlock
-	stored storedResults
+	engine *Engine
+	marks  *markCache
 	// final is a final block that the pending state rests on, or 0.
 	final uint64
 	page  api.ResultsPage
@@ -154,7 +145,7 @@ func (p *pager) checkMarks(ctx context.Context) (bool, error) {
 func (p *pager) markAt(number uint64, count uint32, isLast bool) (_ api.ResultMark, isWhole bool, _ error) {
 	if !isLast && number <= p.sealedNumber() {
 		if header, err := p.headerAt(number); err == nil {
-			if mark, isKept := p.stored.marks.Get(header.Hash()); isKept {
+			if mark, isKept := p.marks.Get(header.Hash()); isKept {
 				return mark, true, nil
 			}
 		}
@@ -201,6 +192,11 @@ func (p *pager) advance(ctx context.Context, take func(number uint64, position i
 // add puts an outcome on the page, unless it is that of a filler.
 func (p *pager) add(number uint64, position int, kept *outcome) (err error) {
 	o := *kept
+	if o.storedIn != nil {
+		if o.receipt, err = o.storedIn.receipt(position); err != nil {
+			return err
+		}
+	}
 	if len(o.leg.Raw) == 0 {
 		if o.leg.From, err = types.Sender(types.LatestSigner(p.chain.Config()), o.tx); err != nil || o.leg.From == genesis.Filler {
 			return err
@@ -243,23 +239,15 @@ func (p *pager) resultsOf(number uint64) (_ []outcome, isWhole bool, _ error) {
 	return outcomes, true, err
 }
 
-// storedOutcomes returns those of a block in the database. They lack their legs, and the reasons for a failure.
+// storedOutcomes returns those of a block in the database.
 func (p *pager) storedOutcomes(header *types.Header) ([]outcome, error) {
-	hash := header.Hash()
-	if outcomes, isKept := p.stored.outcomes.Get(hash); isKept {
-		return outcomes, nil
+	b, err := p.engine.storedBlock(header.Number.Uint64(), header.Hash())
+	if err != nil {
+		return nil, err
 	}
-	body, receipts := p.chain.GetBody(hash), p.chain.GetReceiptsByHash(hash)
-	if body == nil || len(receipts) != len(body.Transactions) {
-		return nil, fmt.Errorf("block %d cannot be read", header.Number)
+	outcomes, err := b.outcomes()
+	if err == nil {
+		p.marks.Add(b.Hash(), markOf(outcomes))
 	}
-	core.SenderCacher().Recover(types.LatestSigner(p.chain.Config()), body.Transactions)
-	outcomes := make([]outcome, len(receipts))
-	for i, receipt := range receipts {
-		outcomes[i] = outcome{tx: body.Transactions[i], receipt: receipt, gasPrice: uint256.MustFromBig(receipt.EffectiveGasPrice)}
-		outcomes[i].mark = markAfter(outcomes[:i], &outcomes[i], header.Time)
-	}
-	p.stored.outcomes.Add(hash, outcomes)
-	p.stored.marks.Add(hash, markOf(outcomes))
-	return outcomes, nil
+	return outcomes, err
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func (r *rig) reads() *Reads {
-	return &Reads{engine: r.Engine, stored: newStoredResults(), gasCap: 50e6}
+	return &Reads{engine: r.Engine, marks: newMarkCache(), gasCap: 50e6}
 }
 
 // A follower reads a rig's results, with a cursor that passes through its text, as a client's does.

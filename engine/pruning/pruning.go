@@ -120,7 +120,7 @@ func (p *Pruner) Advance(head *types.Block, keep engineapi.Retention) error {
 	if keep == (engineapi.Retention{}) {
 		return nil
 	}
-	sweeps := p.advanceCycle(head.Header(), keep.SpareBytes)
+	sweeps := p.advanceCycle(head.Header(), keep)
 	first := min(keep.FirstBlock, p.States)
 	p.Blocks = max(p.Blocks, first)
 	if err := p.write(p.db); err != nil {

@@ -32,14 +32,15 @@ const (
 )
 
 // advanceCycle begins a cycle, or moves it on. It reports whether the sweep may begin, once Kept has been stored.
-func (p *Pruner) advanceCycle(head *types.Header, spareBytes uint64) (sweeps bool) {
+func (p *Pruner) advanceCycle(head *types.Header, keep engineapi.Retention) (sweeps bool) {
 	switch c := p.cycle; {
 	case c == nil:
-		if p.Written >= max(spareBytes, p.Live) {
+		if p.Written >= max(keep.SpareBytes, p.Live) {
 			p.beginCycle(head)
 		}
 	case p.chain.GetCanonicalHash(c.base.Number.Uint64()) != c.base.Hash():
 		p.endCycle(c)
+	case keep.FinalEnd > 0 && keep.FinalEnd <= c.base.Number.Uint64(): // Settlement is away, and clients still read the states before.
 	case c.phase == waiting && head.Number.Uint64() >= c.base.Number.Uint64()+engineapi.KeptStates:
 		c.phase, p.States = sweeping, c.base.Number.Uint64()
 		return true

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
+	"github.com/keelhaul/keelhaul/internal/chain/store"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
@@ -19,6 +20,32 @@ func checkEngine(n *node.Node, chain int, hasGeth bool) error {
 	return nil
 }
 
+// keepArchive marks a node's directory as an archive's again, if its engine's has that mark.
+func keepArchive(n *node.Node, client *geth.Client) error {
+	if client != nil && client.IsOfArchive() {
+		return store.KeepForGood(n.DataDir)
+	}
+	return nil
+}
+
+// describeEngine adds an EVM chain's fields to those of /status, and reports whether the engine's disk has been sound.
+func (p *process) describeEngine(fields map[string]any) (isSound bool) {
+	if p.engine == nil {
+		return true
+	}
+	condition := p.engine.Condition()
+	fields["archive"], fields["firstBlock"] = p.disk.IsArchive(), condition.Blocks
+	if condition.Damage == "" {
+		return true
+	}
+	fields["diskDamaged"] = true
+	if fields["problem"] == nil {
+		fields["problem"] = fmt.Sprintf("its engine's disk has failed a read (%s); the engine has recovered, so check that disk, "+
+			"and restart the engine", condition.Damage)
+	}
+	return false
+}
+
 // attachEngine gives the chain the engine that a client reaches, unless client is nil. It returns the engine's work beside the
 // event loop.
 func (p *process) attachEngine(client *geth.Client) func(context.Context) {
@@ -27,7 +54,7 @@ func (p *process) attachEngine(client *geth.Client) func(context.Context) {
 	}
 	chain := p.published.Load()
 	p.engine = geth.NewEngine(*client, chain.Genesis, chain.Index, p.disk.Blocks, p.node.Logger)
-	p.engine.MaxHistoryBytes, p.engine.Disk = p.network.Tuning.EVMHistoryMiB<<20, p.disk
+	p.engine.MaxHistoryBytes, p.engine.RetainBytes, p.engine.Disk = p.network.Tuning.EVMHistoryMiB<<20, p.disk.RetainBytes(), p.disk
 	p.UseEngine(p.engine)
 	return p.engine.Run
 }

@@ -36,6 +36,9 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 	if err := checkEngine(n, index, client != nil); err != nil {
 		return err
 	}
+	if err := keepArchive(n, client); err != nil {
+		return err
+	}
 	identity, err := n.Net.Identity(n.Name)
 	if err != nil {
 		return err
@@ -125,7 +128,8 @@ func (p *process) status() (bool, map[string]any) {
 	isRepaired := p.disk.History.IsRepaired()
 	fields["repairing"] = !isRepaired || p.disk.History.IsFillingIndex()
 	fields["cashbookPage"] = p.disk.Pages.Last().Height
-	return isFit && isRepaired, fields
+	isSound := p.describeEngine(fields)
+	return isFit && isRepaired && isSound, fields
 }
 
 func (p *process) registerMetrics(n *node.Node) {

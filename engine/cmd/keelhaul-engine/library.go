@@ -2,25 +2,32 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"net/netip"
 	"os"
+	"path/filepath"
+	"reflect"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/fdlimit"
+	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/rawdb"
+	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/eth"
 	"github.com/ethereum/go-ethereum/eth/catalyst"
 	"github.com/ethereum/go-ethereum/eth/ethconfig"
 	"github.com/ethereum/go-ethereum/eth/filters"
 	"github.com/ethereum/go-ethereum/eth/tracers"
 	_ "github.com/ethereum/go-ethereum/eth/tracers/native" // It registers its tracers.
+	"github.com/ethereum/go-ethereum/ethdb"
 	"github.com/ethereum/go-ethereum/node"
 	"github.com/ethereum/go-ethereum/p2p"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/keelhaul/keelhaul/engine/damage"
 	"github.com/keelhaul/keelhaul/engine/execution"
 	"github.com/keelhaul/keelhaul/engine/pruning"
 	"github.com/keelhaul/keelhaul/engine/statecopy"
@@ -47,7 +54,7 @@ func (s stopSignal) Stop() error {
 }
 
 // openLibrary opens the database in the working directory, and locks it.
-func openLibrary(genesis *statecopy.Genesis, listen netip.AddrPort) (*library, error) {
+func (p *process) openLibrary(genesis *statecopy.Genesis, listen netip.AddrPort) (*library, error) {
 	handles, err := fdlimit.Current()
 	if err != nil {
 		return nil, err
@@ -60,9 +67,13 @@ func openLibrary(genesis *statecopy.Genesis, listen netip.AddrPort) (*library, e
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(removeLeftovers(), adoptRestored()); err != nil {
+	if err := errors.Join(removeLeftovers(), chooseDatabase(p.handover)); err != nil {
 		return nil, errors.Join(err, stack.Close())
 	}
+	if err := damage.WatchCrashes(crashFile); err != nil {
+		p.stopAt(err)
+	}
+	damage.WatchFiles(stack.ResolvePath(filepath.Base(databaseDir)), p.stopAt)
 	c := ethconfig.Defaults
 	if c.Genesis, err = genesis.Prepare(databaseDir); err != nil {
 		return nil, errors.Join(err, stack.Close())
@@ -75,7 +86,7 @@ func openLibrary(genesis *statecopy.Genesis, listen netip.AddrPort) (*library, e
 	c.DatabaseCache, c.TrieCleanCache, c.TrieDirtyCache, c.SnapshotCache, c.DatabaseHandles = 512, 64, 0, 205, handles/2
 	c.Miner.GasCeil, c.EngineMaxReorgDepth, c.RPCEVMTimeout = evm.HeaderGasLimit, 0, engineapi.ReadTimeout
 	c.EthDiscoveryURLs, c.SnapDiscoveryURLs, c.TxPool.NoLocals = nil, nil, true
-	backend, err := eth.New(stack, &c)
+	backend, err := p.startWatched(stack, &c)
 	if err != nil {
 		return nil, errors.Join(err, stack.Close())
 	}
@@ -83,6 +94,35 @@ func openLibrary(genesis *statecopy.Genesis, listen netip.AddrPort) (*library, e
 	l := &library{stack, backend, make(stopSignal)}
 	stack.RegisterLifecycle(l.portClosed) // The last service is stopped first, right after the servers.
 	return l, nil
+}
+
+// startWatched is eth.New with a database that stops the engine at a failed read. The library opens the database itself, and calls
+// only one function of ours between that and its first read of a block: the constructor of a tracer.
+func (p *process) startWatched(stack *node.Node, c *ethconfig.Config) (*eth.Ethereum, error) {
+	var watched reflect.Value
+	c.VMTrace = "watch"
+	tracers.LiveDirectory.Register(c.VMTrace, func(json.RawMessage) (*tracing.Hooks, error) {
+		field := reflect.ValueOf(stack).Elem().FieldByName("databases")
+		watched = reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().MapKeys()[0]
+		db := watched.Elem().FieldByName("Database")
+		db.Set(reflect.ValueOf(damage.Watch(db.Interface().(ethdb.Database), p.stopAt)))
+		return nil, nil
+	})
+	defer damage.Stop(p.stopAt).Catch()
+	backend, err := eth.New(stack, c)
+	if err != nil && !damage.IsOfHost(err) && !isForeignDatabase(err) {
+		p.stopAt(err)
+	}
+	if err == nil && (!watched.IsValid() || watched.Interface() != backend.ChainDb()) {
+		return nil, errors.New("this version of go-ethereum has no database whose reads can be watched")
+	}
+	return backend, err
+}
+
+// isForeignDatabase reports whether the library has refused a database that may be sound. Damage has too many errors to list.
+func isForeignDatabase(err error) bool {
+	_, isOfOtherChain := errors.AsType[*core.GenesisMismatchError](err)
+	return isOfOtherChain || strings.HasPrefix(err.Error(), "database version is") || strings.HasPrefix(err.Error(), "incompatible state scheme")
 }
 
 // removeLeftovers removes what the library writes without an fsync, and makes anew only if it is missing: a secret that is
@@ -98,14 +138,14 @@ func removeLeftovers() error {
 }
 
 // serve opens the Engine API's port, which also has the namespace "eth", and the socket that has all namespaces.
-func (l *library) serve(engine *execution.Engine, pruner *pruning.Pruner) error {
+func (l *library) serve(engine *execution.Engine, condition conditionService) error {
 	pending, err := execution.NewReads(engine, l.eth)
 	if err != nil {
 		return err
 	}
 	logs := filters.NewFilterAPI(filters.NewFilterSystem(l.eth.APIBackend, filters.Config{LogQueryLimit: ethconfig.Defaults.LogQueryLimit}))
 	l.node.RegisterAPIs(append(tracers.APIs(l.eth.APIBackend), rpc.API{Namespace: "eth", Service: logs}, rpc.API{Namespace: "eth", Service: pending}))
-	l.node.RegisterAPIs([]rpc.API{{Namespace: "eth", Service: keptService{pruner}}})
+	l.node.RegisterAPIs([]rpc.API{{Namespace: "eth", Service: condition}})
 	if err := catalyst.Register(l.node, l.eth); err != nil {
 		return err
 	}
@@ -116,10 +156,17 @@ func (l *library) serve(engine *execution.Engine, pruner *pruning.Pruner) error 
 	return l.eth.TxPool().Close()
 }
 
-// A keptService serves eth_kept.
-type keptService struct{ pruner *pruning.Pruner }
+// A conditionService serves eth_kept and eth_condition.
+type conditionService struct {
+	pruner *pruning.Pruner
+	damage string
+}
 
-func (s keptService) Kept() engineapi.Kept { return s.pruner.Kept() }
+func (s conditionService) Kept() engineapi.Kept { return s.pruner.Kept() }
+
+func (s conditionService) Condition() engineapi.Condition {
+	return engineapi.Condition{Kept: s.Kept(), Damage: s.damage, HasAside: len(listAside()) > 0}
+}
 
 // withoutFreezerErrors drops the error that the library logs every minute if it cannot move a block into its append-only files,
 // because that block has been pruned.

@@ -43,19 +43,15 @@ func main() {
 	log.SetDefault(log.NewLogger(withoutFreezerErrors{log.NewTerminalHandlerWithLevel(os.Stderr, slog.LevelError, false)}))
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
-	if err := run(ctx, *dir, listen); err != nil {
+	if err := supervise(func(p *process) error { return p.run(ctx, *dir, listen) }); err != nil {
 		fmt.Fprintln(os.Stderr, "keelhaul-engine:", err)
 		os.Exit(1)
 	}
 }
 
-func run(ctx context.Context, dir string, listen netip.AddrPort) (err error) {
+func (p *process) run(ctx context.Context, dir string, listen netip.AddrPort) (err error) {
 	if dir == "" || !listen.IsValid() {
 		return errors.New("start this program with `keelhaul engine`")
-	}
-	restart, err := restarter()
-	if err != nil {
-		return err
 	}
 	// The path of a socket has at most 107 bytes, so the sockets are named relative to the directory.
 	if err := os.Chdir(dir); err != nil {
@@ -69,11 +65,15 @@ func run(ctx context.Context, dir string, listen netip.AddrPort) (err error) {
 	if err := json.Unmarshal(text, &genesis); err != nil {
 		return fmt.Errorf("read %s: %w", engineapi.GenesisFile, err)
 	}
-	l, err := openLibrary(&genesis, listen)
+	l, err := p.openLibrary(&genesis, listen)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, l.save()) }()
+	defer func() {
+		if err == nil { // A start that has failed may have closed the database.
+			err = l.save()
+		}
+	}()
 
 	pruner, err := pruning.Open(l.eth.BlockChain(), l.eth.ChainDb())
 	if err != nil {
@@ -81,6 +81,7 @@ func run(ctx context.Context, dir string, listen netip.AddrPort) (err error) {
 	}
 	defer pruner.Close()
 	engine := execution.New(l.eth.BlockChain(), l.eth.ChainDb(), pruner)
+	engine.OnDamage = p.stopAt
 	defer engine.Start()()
 	socket, err := serveLegs(engine) // The sockets come first, so that an engine which answers on its port is whole.
 	if err != nil {
@@ -93,16 +94,16 @@ func run(ctx context.Context, dir string, listen netip.AddrPort) (err error) {
 		return err
 	}
 	defer stopStates()
-	if err := l.serve(engine, pruner); err != nil {
+	if err := l.serve(engine, conditionService{pruner, p.Damage}); err != nil {
 		return err
 	}
 	select {
 	case <-states.restored:
-		return restart()
+		p.restart(handover{Damage: p.Damage, IsEmpty: l.eth.BlockChain().CurrentBlock().Number.Sign() == 0})
 	case <-ctx.Done():
 		l.stopServing()
-		return nil
 	}
+	return nil
 }
 
 // openSocket opens a socket in the working directory, for this user only.

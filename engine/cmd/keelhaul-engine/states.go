@@ -1,27 +1,20 @@
 package main
 
 import (
-	"errors"
-	"io/fs"
+	"context"
+	"fmt"
+	"io"
 	"net/http"
-	"os"
-	"runtime"
 	"sync"
-	"syscall"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/rawdb"
+	"github.com/ethereum/go-ethereum/ethdb/pebble"
 	"github.com/ethereum/go-ethereum/log"
 	"github.com/ethereum/go-ethereum/triedb"
 
 	"github.com/keelhaul/keelhaul/engine/statecopy"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
-)
-
-// The library cannot change its database while it runs. So a copy is imported beside it, and takes its place at the next start.
-const (
-	databaseDir = "geth/chaindata"
-	restoredDir = "geth/restored"
-	replacedDir = "geth/replaced"
 )
 
 // A stateServer serves engineapi.StateSocket.
@@ -41,16 +34,19 @@ func (s *stateServer) serve() (stop func() error, err error) {
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /{hash}", s.export)
 	routes.HandleFunc("PUT /", s.restore)
+	routes.HandleFunc("DELETE /aside", s.dropAside)
 	server := &http.Server{Handler: routes}
 	go server.Serve(socket)
 	return server.Close, nil
 }
 
 func (s *stateServer) export(w http.ResponseWriter, r *http.Request) {
-	db := s.eth.ChainDb()
+	db, hash := s.eth.ChainDb(), common.HexToHash(r.PathValue("hash"))
 	err := db.SyncKeyValue() // So no power cut leaves the engine behind its own copy, to which it would lose its older blocks.
-	if err == nil {
-		err = statecopy.Export(r.Context(), db, s.tries, common.HexToHash(r.PathValue("hash")), w)
+	if s.eth.BlockChain().GetHeaderByHash(hash) == nil {
+		err = exportAside(r.Context(), hash, w)
+	} else if err == nil {
+		err = statecopy.Export(r.Context(), db, s.tries, hash, w)
 	}
 	if err != nil {
 		if r.Context().Err() == nil {
@@ -58,6 +54,24 @@ func (s *stateServer) export(w http.ResponseWriter, r *http.Request) {
 		}
 		panic(http.ErrAbortHandler) // The node sees that the answer is not whole.
 	}
+}
+
+// exportAside copies a state from a database that has been set aside. If that one has sealed a false block, no other has the state.
+// A read of it may fail or lie, which the import of the copy notices.
+func exportAside(ctx context.Context, hash common.Hash, to io.Writer) error {
+	const cacheMiB, handles = 16, 64
+	for _, dir := range listAside() {
+		store, err := pebble.New(dir, cacheMiB, handles, "", true)
+		if err != nil {
+			continue
+		}
+		defer store.Close()
+		db := rawdb.NewDatabase(store)
+		if _, isKnown := rawdb.ReadHeaderNumber(db, hash); isKnown {
+			return statecopy.Export(ctx, db, triedb.NewDatabase(db, triedb.HashDefaults), hash, to)
+		}
+	}
+	return fmt.Errorf("the engine lacks the block %s", hash)
 }
 
 func (s *stateServer) restore(w http.ResponseWriter, r *http.Request) {
@@ -72,33 +86,9 @@ func (s *stateServer) restore(w http.ResponseWriter, r *http.Request) {
 	close(s.restored)
 }
 
-// adoptRestored puts an imported copy in the place of the database, if there is one. The directory must be locked.
-func adoptRestored() error {
-	if _, err := os.Stat(restoredDir); err == nil {
-		if err := os.RemoveAll(replacedDir); err != nil {
-			return err
-		}
-		if err := os.Rename(databaseDir, replacedDir); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		if err := os.Rename(restoredDir, databaseDir); err != nil {
-			return err
-		}
+// dropAside deletes the databases that have been set aside.
+func (s *stateServer) dropAside(w http.ResponseWriter, _ *http.Request) {
+	if err := discard(engineapi.AsideDir); err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
 	}
-	go os.RemoveAll(replacedDir) // It may be large. The next start tries again.
-	return nil
-}
-
-// Only the first thread holds the signal that ends this process with its parent, so that one must replace the process.
-func init() { runtime.LockOSThread() }
-
-// restarter returns a function that replaces this process with a new one, as it was started.
-func restarter() (restart func() error, err error) {
-	dir, err := os.Getwd()
-	return func() error {
-		if err := os.Chdir(dir); err != nil {
-			return err
-		}
-		return syscall.Exec("/proc/self/exe", os.Args, os.Environ())
-	}, err
 }

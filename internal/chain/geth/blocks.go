@@ -7,6 +7,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 )
 
 // A BlockID names a block. Its JSON is a part of a header's.
@@ -74,8 +76,8 @@ func (c Client) SetHead(ctx context.Context, hash common.Hash) error {
 }
 
 // Receipts returns a block's receipts as its root covers them, which is a small part of their size in JSON.
-func (c Client) Receipts(ctx context.Context, block common.Hash) (receipts []hexutil.Bytes, err error) {
-	err = c.callLocally(ctx, &receipts, "debug_getRawReceipts", block)
+func (c Client) Receipts(ctx context.Context, block BlockID) (receipts []hexutil.Bytes, err error) {
+	err = c.Call(ctx, &receipts, engineapi.MethodRawReceipts, block.Number, block.Hash)
 	return receipts, err
 }
 

@@ -21,12 +21,20 @@ func (e *Engine) catchUp(ctx context.Context, target blockstore.ID) error {
 	}
 	shared, err := e.lastSharedBlock(ctx, min(promise.BlockNumber(head.Number), target.Number))
 	if e.Disk != nil && (err == nil || errors.Is(err, errNoSharedState)) {
-		shared, err = e.restoreIfQuicker(ctx, shared, err == nil, target.Number)
+		shared, err = e.chooseStart(ctx, gap{shared: shared, target: target.Number, isShared: err == nil, isEmpty: head.Number == 0})
 	}
 	for number := shared + 1; err == nil && number <= target.Number; number++ {
-		err = e.sealAgain(ctx, number)
+		if err = e.sealAgain(ctx, number); e.Disk != nil && errors.Is(err, errDiffers) {
+			number, err = e.skipFalseBlock(ctx, number, target.Number)
+		}
 	}
 	return err
+}
+
+var errDiffers = errors.New(`the result differs from the sealed block; see "A damaged engine" in docs/rollups.md`)
+
+func errFalseBlock(number promise.BlockNumber) error {
+	return fmt.Errorf("execute block %d again: %w", number, errDiffers)
 }
 
 var errNoSharedState = errors.New("it has no state from which this node's blocks lead on, and no copy of one has been found")
@@ -86,7 +94,7 @@ func (e *Engine) sealAgain(ctx context.Context, number promise.BlockNumber) erro
 		return err
 	}
 	if string(sealed.Header) != string(stored.Header.Executed) {
-		return fmt.Errorf("execute block %d again: %w", number, errors.New("the result differs from the sealed block"))
+		return errFalseBlock(number)
 	}
 	return nil
 }

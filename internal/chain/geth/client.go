@@ -1,7 +1,7 @@
 // Package geth starts and drives keelhaul-engine, which runs a chain's EVM on go-ethereum's library in a process of its own.
 //
 // Legs and seals go to it over a Unix socket, as package engineapi defines them: feed.go sends the legs, and engine.go the
-// seals. catchup.go has it execute the blocks that it has missed, and states.go copies its state. In all else it behaves as geth
+// seals. catchup.go has it execute the blocks that it has missed, states.go copies its state, and rebuild.go gives it a copy. In all else it behaves as geth
 // does. So reads are made on the Engine API's port, which needs a JWT: client.go makes those calls, blocks.go has the
 // methods, and stopping.go cancels them. command.go prepares the engine's directory and its command line.
 package geth
@@ -48,6 +48,12 @@ type Error struct {
 }
 
 func (e *Error) Error() string { return e.Message }
+
+// IsOutage reports whether the error is the engine's own, and says nothing of the call.
+func (e *Error) IsOutage() bool {
+	const codeNoSuchMethod = -32601 // from an engine that has yet to be upgraded
+	return e.Code == engineapi.CodeNotReady || e.Code == codeNoSuchMethod || e.Message == "transaction indexing is in progress"
+}
 
 type request struct {
 	Version string `json:"jsonrpc"`
@@ -137,24 +143,6 @@ func (c Client) dial(ctx context.Context, socket string) (net.Conn, error) {
 		return nil, fmt.Errorf("reach %s in %s: %w", socket, dir.Name(), err)
 	}
 	return conn, nil
-}
-
-// callLocally calls a method that the Engine API's port does not serve.
-func (c Client) callLocally(ctx context.Context, result any, method string, params ...any) error {
-	conn, err := c.dial(ctx, engineapi.RPCSocket)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	var a answer
-	if err := json.NewEncoder(conn).Encode(newRequest(method, params...)); err != nil {
-		return err
-	}
-	if err := json.NewDecoder(io.LimitReader(conn, maxAnswerBytes)).Decode(&a); err != nil {
-		return fmt.Errorf("%s: %w", method, err)
-	}
-	return a.decode(method, result)
 }
 
 // ErrBehind is the error of a Read whose answer might be out of date.

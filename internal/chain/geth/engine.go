@@ -33,6 +33,8 @@ const (
 	silenceLimit = 2 * time.Second
 	// maxLag is by how many blocks the engine may trail the order, as it does when the chain's other node is quicker.
 	maxLag = 3
+	// unprunedBytes is by how much a node that prunes may exceed its retention, which the keepers also allow for.
+	unprunedBytes = 2 << 30
 	// timePerGas is how long the slowest contracts take on the slowest host that is fit for an EVM chain.
 	timePerGas = time.Second / 13e6
 )
@@ -45,8 +47,8 @@ type Engine struct {
 	chain   int
 	blocks  *blockstore.Store
 	logger  *slog.Logger
-	// MaxHistoryBytes is Tuning.EVMHistoryMiB.
-	MaxHistoryBytes int64
+	// MaxHistoryBytes is Tuning.EVMHistoryMiB, and RetainBytes is Tuning.RetainMiB.
+	MaxHistoryBytes, RetainBytes int64
 	// Disk may be nil. The engine then prunes nothing, and is rebuilt from the genesis.
 	Disk Disk
 
@@ -54,13 +56,14 @@ type Engine struct {
 	// These are apart from the feeder's link, so that no leg waits behind a whole block, or behind clients' reads.
 	seals, reads link
 
-	wanted   atomic.Pointer[engine.Order]
-	wake     chan struct{} // tells run that wanted has changed
-	finished atomic.Pointer[finishedOrder]
-	failure  atomic.Pointer[error] // why the last attempt has failed, or nil
-	unfit    atomic.Pointer[error] // the result of the last look at the engine's head
-	progress atomic.Pointer[engineapi.Progress]
-	dueAt    atomic.Pointer[time.Time] // when an engine that works has ended the attempt that is under way, or nil
+	wanted    atomic.Pointer[engine.Order]
+	wake      chan struct{} // tells run that wanted has changed
+	finished  atomic.Pointer[finishedOrder]
+	failure   atomic.Pointer[error] // why the last attempt has failed, or nil
+	unfit     atomic.Pointer[error] // the result of the last look at the engine's head
+	progress  atomic.Pointer[engineapi.Progress]
+	condition atomic.Pointer[engineapi.Condition]
+	dueAt     atomic.Pointer[time.Time] // when an engine that works has ended the attempt that is under way, or nil
 }
 
 type finishedOrder struct {
@@ -116,15 +119,28 @@ func (e *Engine) readProgress(ctx context.Context) *engineapi.Progress {
 func (e *Engine) checkHead(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 	defer cancel()
-	order := e.wanted.Load()
+	next := e.nextBlock()
 	head, err := e.Client.BlockAt(ctx, "latest")
 	switch {
 	case err != nil:
 		return fmt.Errorf("its engine does not answer: %w", err)
-	case order != nil && promise.BlockNumber(head.Number)+maxLag < order.Header.Number:
-		return errors.Join(fmt.Errorf("its engine has only reached block %d of %d", head.Number, order.Header.Number), e.lastFailure())
+	case promise.BlockNumber(head.Number)+maxLag < next:
+		return errors.Join(fmt.Errorf("its engine has only reached block %d of %d", head.Number, next), e.lastFailure())
 	}
 	return nil
+}
+
+// nextBlock returns the number of the last order. Until the first, it is that of the first open block, or 0.
+func (e *Engine) nextBlock() promise.BlockNumber {
+	if order := e.wanted.Load(); order != nil {
+		return order.Header.Number
+	}
+	e.feeder.mu.Lock()
+	defer e.feeder.mu.Unlock()
+	if outlook := e.feeder.latest; outlook != nil && len(outlook.Blocks) > 0 {
+		return outlook.Blocks[0].Header.Number
+	}
+	return 0
 }
 
 // checkProgress returns an error if an attempt is overdue. The engine still names its head while its import hangs, as on a
@@ -138,7 +154,11 @@ func (e *Engine) checkProgress() error {
 
 // CheckRoom returns an error once the blocks that the node may not prune have reached their bound.
 func (e *Engine) CheckRoom() error {
-	if e.blocks.FirstWithin(e.MaxHistoryBytes) > 0 {
+	limit := e.MaxHistoryBytes
+	if e.retention() != (engineapi.Retention{}) {
+		limit = max(limit, e.RetainBytes+unprunedBytes)
+	}
+	if e.blocks.FirstWithin(limit) > 0 {
 		return errors.New("its blocks fill tuning.evm_history_mib; raise that here and on the settlement members")
 	}
 	return nil
@@ -161,6 +181,7 @@ func (e *Engine) Run(ctx context.Context) {
 	})
 	if e.Disk != nil {
 		others.Go(func() { e.keepCopy(ctx) })
+		others.Go(func() { e.tendDirectory(ctx) })
 	}
 	others.Go(func() {
 		for ; ctx.Err() == nil; rpcclient.Sleep(ctx, pollInterval) {

@@ -28,8 +28,13 @@ import (
 // A Disk is the part of a node's disk that serves its engine. Any goroutine may call it.
 type Disk interface {
 	State() *copies.StateFile
-	// FirstState returns the copy of block 0 of a chain that has brought a state. It is not loaded.
-	FirstState() *copies.StateFile
+	// FirstStates returns the intact copies with which the node's blocks may begin, oldest first: that of block 0 of a chain that
+	// has brought a state, and those that an archive has kept.
+	FirstStates() []*copies.StateFile
+	// KeepAsFirstState adds the present copy to those.
+	KeepAsFirstState() error
+	// HasFetchedBlocks reports whether the node has every final block that it should keep, and that its keepers can send.
+	HasFetchedBlocks() bool
 	// StateWanted returns the block after which a new copy may be made, or the zero ID, and whether pruning, or a keeper, waits for one.
 	StateWanted() (final blockstore.ID, isUrgent bool)
 	// FetchState takes the first wanted copy that a keeper has.
@@ -42,14 +47,10 @@ type Disk interface {
 const (
 	// A block takes at most this long to execute again, beside its contracts.
 	replayPerBlock, replayPerLeg = 2 * time.Millisecond, 100 * time.Microsecond
-	// usualGasPerSecond is how fast usual contracts run.
-	usualGasPerSecond = 500_000_000
 	// leastReplayDivisor gives the part of the grace period that is worth no copy, however late the chain is.
 	leastReplayDivisor = 30
 	// restPerCopy is how many times as long as a copy has taken the node waits before the next.
 	restPerCopy = 8
-	// restartLimit is how long the engine may take to start on an imported copy.
-	restartLimit = 30 * time.Second
 )
 
 func (e *Engine) retention() engineapi.Retention {
@@ -59,12 +60,6 @@ func (e *Engine) retention() engineapi.Retention {
 	return e.Disk.Retention()
 }
 
-// A replayLimit is how long blocks may take to be executed again, by contracts of some speed.
-type replayLimit struct {
-	time         time.Duration
-	gasPerSecond time.Duration
-}
-
 func (e *Engine) grace() time.Duration {
 	return time.Duration(e.genesis.GraceBlocks) * time.Duration(e.genesis.SettlementBlockMs) * time.Millisecond
 }
@@ -72,42 +67,45 @@ func (e *Engine) grace() time.Duration {
 // limitAfterLoss returns what an engine that loses its disk may have to execute again, so that no promise breaks. The sequencers
 // sell two thirds of the grace period to the slowest contracts. That leaves one third, less the time by which the block after head is
 // overdue, since the engine loses its work on that one too.
-func (e *Engine) limitAfterLoss(now time.Time, head promise.BlockNumber) replayLimit {
+func (e *Engine) limitAfterLoss(now time.Time, head promise.BlockNumber) time.Duration {
 	var overdue time.Duration
 	if b := e.blocks.Current(head); b != nil {
 		overdue = max(0, now.Sub(time.UnixMilli(e.genesis.UndelayedSealMs(e.chain, head+1)+int64(b.Header.DelayMs))))
 	}
-	return replayLimit{max(e.grace()/3-overdue, e.grace()/leastReplayDivisor), genesis.SlowestGasPerSecond}
+	return max(e.grace()/3-overdue, e.grace()/leastReplayDivisor)
 }
 
-// judgeReplay reports whether the blocks after one number, up to another, would reach a limit, and whether this node has all those
-// that fit into it.
-func (e *Engine) judgeReplay(after, last promise.BlockNumber, limit replayLimit) (isLong, hasBlocks bool) {
-	left := limit.time
-	for number := after + 1; number <= last && left > 0; number++ {
-		b := e.blocks.Current(number)
-		if b == nil {
-			return false, false
+// isReplayLong reports whether the slowest contracts could take that long over the blocks after one number, up to another. A block
+// that this node lacks counts as an empty one.
+func (e *Engine) isReplayLong(after, last promise.BlockNumber, limit time.Duration) bool {
+	for number := last; number > after && limit > 0; number-- {
+		limit -= replayPerBlock
+		if b := e.blocks.Current(number); b != nil {
+			legs := uint64(blockstore.Positions(b.Parts))
+			contractGas := b.Header.GasUsed - min(b.Header.GasUsed, legs*params.TxGas)
+			limit -= time.Duration(legs)*replayPerLeg + time.Duration(contractGas)*time.Second/genesis.SlowestGasPerSecond
 		}
-		legs := uint64(blockstore.Positions(b.Parts))
-		contractGas := b.Header.GasUsed - min(b.Header.GasUsed, legs*params.TxGas)
-		left -= replayPerBlock + time.Duration(legs)*replayPerLeg + time.Duration(contractGas)*time.Second/limit.gasPerSecond
 	}
-	return left <= 0, true
+	return limit <= 0
 }
 
-// keepCopy renews the copy whenever the blocks after it would take long, until ctx ends.
+// keepCopy renews the copy whenever the blocks after it would take long, until ctx ends. It also does so once after the start, as
+// soon as all earlier blocks are final. That is how an operator lets other engines past a block that only this one can repeat.
 func (e *Engine) keepCopy(ctx context.Context) {
+	var firstOrder promise.BlockNumber
 	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, 5*pollInterval) {
+		if order := e.wanted.Load(); order != nil {
+			firstOrder = cmp.Or(firstOrder, order.Header.Number)
+		}
 		copied := e.Disk.State().Block()
 		final, isUrgent := e.Disk.StateWanted()
-		isLong, _ := e.judgeReplay(copied.Number, final.Number, e.limitAfterLoss(time.Now(), final.Number))
-		if final.Number <= copied.Number || !(isLong || isUrgent) || !e.holdsState(ctx, final) {
+		isFirst := copied.Number+1 < firstOrder && firstOrder <= final.Number+1
+		isLong := e.isReplayLong(copied.Number, final.Number, e.limitAfterLoss(time.Now(), final.Number))
+		if final.Number <= copied.Number || !(isLong || isUrgent || isFirst) || !e.holdsState(ctx, final) {
 			continue
 		}
 		began := time.Now()
-		err := e.Client.ExportState(ctx, final, func(in *bufio.Reader) error { return e.Disk.State().Save(in, e.Disk.State().IsOlderThan) })
-		if err != nil && ctx.Err() == nil {
+		if err := e.saveCopy(ctx, final, e.Disk.State().IsOlderThan); err != nil && ctx.Err() == nil {
 			e.logger.Warn("cannot copy the engine's state, and prunes no further meanwhile", "error", err)
 			rpcclient.Sleep(ctx, silenceLimit)
 			continue
@@ -116,71 +114,26 @@ func (e *Engine) keepCopy(ctx context.Context) {
 	}
 }
 
+// saveCopy replaces the node's copy with that of the engine's state after a final block. An archive first keeps the old one, if it
+// could not execute the blocks after that again in any other way.
+func (e *Engine) saveCopy(ctx context.Context, final blockstore.ID, isWanted func(blockstore.ID) bool) error {
+	old := e.Disk.State().Block()
+	if e.Disk.IsArchive() && e.leadsTo(old, final.Number) && !e.canExecuteUpTo(old.Number) {
+		if err := e.Disk.KeepAsFirstState(); err != nil {
+			return err
+		}
+	}
+	return e.Client.ExportState(ctx, final, func(in *bufio.Reader) error { return e.Disk.State().Save(in, isWanted) })
+}
+
+// canExecuteUpTo reports whether this node could bring an empty engine to a block without its latest copy.
+func (e *Engine) canExecuteUpTo(number promise.BlockNumber) bool {
+	return e.firstStateFor(number) != nil || !e.genesis.Chains[e.chain].HasBroughtState() && e.hasBlocks(0, number)
+}
+
 func (e *Engine) holdsState(ctx context.Context, id blockstore.ID) bool {
 	held, err := e.Client.BlockAt(ctx, hexutil.Uint64(id.Number))
 	return err == nil && held.Hash == id.Hash
-}
-
-// restoreIfQuicker replaces all that the engine holds with a copy, if that spares it a long way from a shared block to the
-// target, or if there is no such way. It returns the block from which the engine goes on.
-func (e *Engine) restoreIfQuicker(ctx context.Context, shared promise.BlockNumber, isShared bool, target promise.BlockNumber) (promise.BlockNumber, error) {
-	limit := replayLimit{e.grace() / 2, usualGasPerSecond}
-	if shared == 0 { // The engine has nothing to lose.
-		limit = e.limitAfterLoss(time.Now(), target)
-	}
-	isLong, hasBlocks := e.judgeReplay(shared, target, limit)
-	if isShared && hasBlocks && (!isLong || e.Disk.IsArchive()) {
-		return shared, nil
-	}
-	helps := func(id blockstore.ID) bool {
-		own := e.blocks.Current(id.Number)
-		if own == nil || own.Hash != id.Hash || id.Number > target {
-			return false
-		}
-		// The engine loses its earlier blocks, so a copy that spares it little is left alone.
-		sparesMuch, hasBlocks := e.judgeReplay(shared, id.Number, limit)
-		return !isShared || sparesMuch || !hasBlocks
-	}
-	file := e.Disk.State()
-	var fetchErr error
-	if !helps(file.Block()) {
-		fetchErr = e.Disk.FetchState(ctx, helps)
-	}
-	_, hasFirstBlocks := e.judgeReplay(0, target, limit)
-	switch {
-	case helps(file.Block()):
-		return e.restore(ctx, file)
-	case isShared:
-		return shared, nil
-	case hasFirstBlocks && e.genesis.Chains[e.chain].HasBroughtState():
-		return e.restore(ctx, e.Disk.FirstState())
-	}
-	return 0, cmp.Or(fetchErr, errNoSharedState)
-}
-
-// restore replaces all that the engine holds with a copy, and returns that copy's block once the engine has started on it.
-func (e *Engine) restore(ctx context.Context, file *copies.StateFile) (promise.BlockNumber, error) {
-	var restored blockstore.ID
-	began := time.Now()
-	err := file.Read(func(id blockstore.ID, in *bufio.Reader) error {
-		restored = id
-		return e.Client.ImportState(ctx, in)
-	})
-	if err != nil {
-		return 0, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, restartLimit)
-	defer cancel()
-	for ctx.Err() == nil {
-		kept, keptErr := e.Client.Kept(ctx) // An engine that lacks the state of block 0 has that head too.
-		head, err := e.Client.BlockAt(ctx, "latest")
-		if err == nil && keptErr == nil && head.Hash == restored.Hash && kept.States == uint64(restored.Number) {
-			e.logger.Info("the engine has been rebuilt from a copy of its state", "block", restored.Number, "took", time.Since(began))
-			return restored.Number, nil
-		}
-		rpcclient.Sleep(ctx, pollInterval/5)
-	}
-	return 0, fmt.Errorf("wait for it to start on a copy of its state: %w", ctx.Err())
 }
 
 // Kept returns what the engine has not pruned.

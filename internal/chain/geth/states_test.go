@@ -25,8 +25,7 @@ func TestTheBlocksAfterACopyLeaveTimeForTheBacklog(t *testing.T) {
 	for overdue, want := range map[time.Duration]promise.BlockNumber{-time.Second: 10, 0: 10, 6 * time.Second: 4, 17 * time.Second: 1} {
 		limit := e.limitAfterLoss(time.UnixMilli(g.SealMs(0, final+1)).Add(overdue), final)
 		isDue := func(blocks promise.BlockNumber) bool {
-			isLong, _ := e.judgeReplay(final-blocks, final, limit)
-			return isLong
+			return e.isReplayLong(final-blocks, final, limit)
 		}
 		if isDue(want-1) || !isDue(want) {
 			t.Errorf("with the next block overdue by %v, a copy is not first due after %d s of work", overdue, want)

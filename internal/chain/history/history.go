@@ -287,8 +287,8 @@ func (h *History) lookUp(hash common.Hash) (p location, found, isSealed bool, er
 	if p, found, isSealed, err = h.lookUpRetained(hash); found || err != nil {
 		return p, found, isSealed, err
 	}
-	oldest, err := h.Oldest()
-	if err != nil || oldest == 0 && h.Genesis.Chains[h.Chain].IsEVM() { // The engine has an index of the older blocks.
+	oldest, err := h.oldestIndexed()
+	if err != nil {
 		return p, false, true, err
 	}
 	block, gaps, err := h.Pruned.Find(hash, oldest)
@@ -302,9 +302,20 @@ func (h *History) lookUp(hash common.Hash) (p location, found, isSealed bool, er
 		"block has that hash", gaps[0].First, gaps[len(gaps)-1].End-1)
 }
 
+// oldestIndexed returns the block from which on memory has every hash. An archive has earlier blocks.
+func (h *History) oldestIndexed() (promise.BlockNumber, error) {
+	oldest, err := h.Oldest()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.firstIndexed > 1 {
+		oldest = max(oldest, h.firstIndexed)
+	}
+	return oldest, err
+}
+
 // IsIndexedFrom reports whether lookUp finds every transaction of a block and of all later ones.
 func (h *History) IsIndexedFrom(first promise.BlockNumber) (bool, error) {
-	oldest, err := h.Oldest()
+	oldest, err := h.oldestIndexed()
 	return h.Pruned.Knows(prunedindex.Span{First: first, End: oldest}), err
 }
 

@@ -188,8 +188,14 @@ func (d *Departure) startEngine(ctx context.Context, dir string) (client geth.Cl
 type stoppedDisk struct{ state, first *copies.StateFile }
 
 func (d *stoppedDisk) State() *copies.StateFile                                 { return d.state }
-func (d *stoppedDisk) FirstState() *copies.StateFile                            { return d.first }
+func (*stoppedDisk) KeepAsFirstState() error                                    { return nil }
+func (*stoppedDisk) HasFetchedBlocks() bool                                     { return true }
 func (*stoppedDisk) StateWanted() (blockstore.ID, bool)                         { return blockstore.ID{}, false }
 func (*stoppedDisk) FetchState(context.Context, func(blockstore.ID) bool) error { return nil }
 func (*stoppedDisk) Retention() engineapi.Retention                             { return engineapi.Retention{} }
 func (*stoppedDisk) IsArchive() bool                                            { return true }
+
+func (d *stoppedDisk) FirstStates() []*copies.StateFile {
+	_ = d.first.Load() // A file that cannot be read names no block.
+	return []*copies.StateFile{d.first}
+}

@@ -134,8 +134,6 @@ func (a *api) resolve(ctx context.Context, t *blockTag) (number promise.BlockNum
 	case t.hash == nil:
 		isShown, err = a.awaitShown(ctx, t.number)
 		return t.number, isShown, err
-	case a.geth != nil:
-		return a.geth.findBlock(ctx, *t.hash)
 	}
 	b, _, err := a.locate(ctx, *t.hash)
 	if err == nil && b == nil {

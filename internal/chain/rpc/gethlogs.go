@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	"github.com/keelhaul/keelhaul/internal/chain/history"
 	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
@@ -181,7 +182,9 @@ func (r *gethReads) receiptsOf(ctx context.Context, b *history.Block) (receipts 
 	reading, cancel := context.WithTimeout(context.WithoutCancel(ctx), receiptsTimeout)
 	defer cancel()
 	var all []hexutil.Bytes
-	fairqueue.Wait(ctx, func() { all, err = r.client.Receipts(reading, b.Hash) })
+	fairqueue.Wait(ctx, func() {
+		all, err = r.client.Receipts(reading, geth.BlockID{Number: hexutil.Uint64(b.Header.Number), Hash: b.Hash})
+	})
 	if err != nil || uint64(len(all)) != b.Positions() {
 		if first, err := r.firstKept(ctx); err == nil && b.Header.Number < first {
 			return nil, refusal.Pruned.Because("block %d", b.Header.Number)

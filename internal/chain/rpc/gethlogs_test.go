@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/big"
 	"slices"
 	"strings"
@@ -42,6 +43,13 @@ type gethReadsRig struct {
 	engine  *geth.Engine
 	nonce   uint64 // the next of alice
 	methods jsonrpc.Methods
+	api     *api
+	dir     string // the engine's
+	// lastOrder has sealed the last block, as lastResult.
+	lastOrder  *engine.Order
+	lastResult *engine.Execution
+	// falsify, unless it is nil, changes what the engine executes, as a false read would.
+	falsify func(engine.Order) *engine.Order
 }
 
 func newGethReadsRig(t *testing.T) *gethReadsRig {
@@ -55,13 +63,12 @@ func newGethReadsRig(t *testing.T) *gethReadsRig {
 	log, err := disk.Open(t.TempDir(), disk.Options{})
 	Want(t, "error", err, nil)
 	t.Cleanup(func() { log.Close() })
-	r.log, r.geth = log, gethtest.Start(t, t.TempDir(), g, 0)
+	r.log = log
 	history := historyOf(t, log, g)
-	r.engine = geth.NewEngine(r.geth.Client, g, 0, history.Blocks, nil)
 	r.Resume(machine.NewState(g, 0))
 	r.Rig.Store = r
 	r.UseEngine(r)
-	a := &api{
+	r.api = &api{
 		rules: r.State.Rules(), history: history, chain: r.Chain,
 		currentRules: func() *genesis.Genesis { return g },
 		onLoop:       func(_ context.Context, f func()) error { f(); return nil },
@@ -69,8 +76,20 @@ func newGethReadsRig(t *testing.T) *gethReadsRig {
 			return &machine.Progress{CaughtUp: true, Shown: r.Sealed(), Final: 1, ProvenAt: time.Now().Add(time.Hour)}
 		},
 	}
-	r.methods = a.methodsWithGeth(r.engine)
+	r.startEngine(t.TempDir())
 	return r
+}
+
+// startEngine replaces the engine with one in a directory.
+func (r *gethReadsRig) startEngine(dir string) {
+	var old geth.Disk
+	if r.geth != nil {
+		r.geth.Kill()
+		old = r.engine.Disk
+	}
+	r.dir, r.geth = dir, gethtest.TryStart(r.T, dir, r.Genesis, 0)
+	r.engine = geth.NewEngine(r.geth.Client, r.Genesis, 0, r.api.history.Blocks, slog.New(slog.DiscardHandler))
+	r.engine.Disk, r.methods = old, r.api.methodsWithGeth(r.engine)
 }
 
 func (r *gethReadsRig) Append(record []byte) uint64 {
@@ -83,19 +102,28 @@ func (r *gethReadsRig) Err() error { return nil }
 func (r *gethReadsRig) Executed(promise.BlockNumber) uint64 { return 0 }
 
 func (r *gethReadsRig) Execute(order *engine.Order) (*engine.Execution, bool) {
+	if r.falsify != nil {
+		order = r.falsify(*order)
+	}
 	result, err := r.engine.ExecuteNow(r.T.Context(), order)
 	Want(r.T, "error", err, nil)
+	r.lastOrder, r.lastResult = order, result
 	return result, true
+}
+
+// creation returns a transaction in which alice runs some init code.
+func (r *gethReadsRig) creation(nonce uint64, code string) []byte {
+	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(r.Genesis.Chains[0].ChainID))
+	tx := &types.LegacyTx{Nonce: nonce, Gas: ethtx.MaxGas, GasPrice: big.NewInt(1e9), Data: common.FromHex(code)}
+	raw, _ := types.MustSignNewTx(Alice.Key, signer, tx).MarshalBinary()
+	return raw
 }
 
 // sealCreations seals a block in which alice runs each init code.
 func (r *gethReadsRig) sealCreations(codes ...string) {
 	var txs [][]byte
-	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(r.Genesis.Chains[0].ChainID))
 	for _, code := range codes {
-		tx := &types.LegacyTx{Nonce: r.nonce, Gas: ethtx.MaxGas, GasPrice: big.NewInt(1e9), Data: common.FromHex(code)}
-		raw, _ := types.MustSignNewTx(Alice.Key, signer, tx).MarshalBinary()
-		txs = append(txs, raw)
+		txs = append(txs, r.creation(r.nonce, code))
 		r.nonce++
 	}
 	r.Legs(r.Sealed()+1, 0, txs...)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,10 +17,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
-	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -44,6 +43,9 @@ func (r *gethReadsRig) wantPruned(number promise.BlockNumber, tx common.Hash, is
 		encoded, _ := json.Marshal(params)
 		Want(r.T, "error", json.Unmarshal(encoded, &p), nil)
 		answer, err := r.methods[method](r.T.Context(), p)
+		if coded, _ := errors.AsType[*jsonrpc.Error](err); isPruned && strings.HasPrefix(method, "eth_getBlock") && (coded == nil || coded.Code != codePrunedHistory) {
+			r.T.Errorf("%s lacks the code of pruned history: %v", method, err)
+		}
 		if isAnswer := err == nil && answer != nil; errors.Is(err, refusal.Pruned) != isPruned || isAnswer == isPruned {
 			r.T.Errorf("%s of block %d gives %.80s, and %v", method, number, fmt.Sprintf("%s", answer), err)
 		}
@@ -64,6 +66,7 @@ func TestAReadOfWhatTheEngineHasPrunedIsRefused(t *testing.T) {
 	r.engine.Disk = eagerDisk{}
 	first := r.sealLog()
 	r.wantPruned(1, first, false)
+	r.freeze(1)
 	for kept := (engineapi.Kept{}); kept.Blocks < 260; {
 		r.Seal()
 		var err error
@@ -74,6 +77,14 @@ func TestAReadOfWhatTheEngineHasPrunedIsRefused(t *testing.T) {
 	last := r.sealLog()
 	r.wantPruned(1, first, true)
 	r.wantPruned(r.Sealed(), last, false)
+	r.startEngine(r.dir) // Its caches may have had block 0.
+	eventually(t, "the engine catches up", r.sealLastAgain)
+	for _, q := range []question{ask("eth_getBlockByNumber", "0x0", true), ask("eth_getBlockByHash", r.HashAt(0), false),
+		ask("eth_getBlockReceipts", "0x0"), ask("eth_getBlockTransactionCountByNumber", "0x0")} {
+		if text, err := r.answer(t.Context(), q); err != nil || text == "null" {
+			t.Errorf("%v gives %s, and %v", q, text, err)
+		}
+	}
 	var unknown any
 	Want(t, "error", r.call(&unknown, "eth_getTransactionReceipt", common.Hash{1}), nil)
 	Want(t, "an unknown receipt", unknown, nil)
@@ -86,9 +97,7 @@ func TestAReadOfWhatTheEngineHasPrunedIsRefused(t *testing.T) {
 func TestAReadOfABlockBeforeAnEnginesCopyIsRefused(t *testing.T) {
 	r := newGethReadsRig(t)
 	first, second := r.sealLog(), r.sealLog()
-	state := copies.NewStateFile(disk.OS, t.TempDir())
-	save := func(in *bufio.Reader) error { return state.Save(in, state.IsOlderThan) }
-	Want(t, "error", r.geth.ExportState(t.Context(), blockstore.ID{Number: 2, Hash: r.HashAt(2)}, save), nil)
+	state := r.copyAfter(2)
 	Want(t, "error", state.Read(func(_ blockstore.ID, in *bufio.Reader) error { return r.geth.ImportState(t.Context(), in) }), nil)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()

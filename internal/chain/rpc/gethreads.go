@@ -35,6 +35,8 @@ type gethReads struct {
 	costly *fairqueue.Queue
 	// brief does the same for trials with little gas, so that no stranger's long calls keep a request with mustSucceed from its promise.
 	brief *fairqueue.Queue
+	// stored does the same for the reads of blocks, transactions and receipts, and bulky for those with large answers.
+	stored, bulky *fairqueue.Queue
 	// receipts and logCounts are by a block's hash, for the blocks whose receipts a search of logs has read.
 	receipts  *lru.Cache[common.Hash, []encodedReceipt]
 	logCounts *lru.Cache[common.Hash, uint64]
@@ -45,12 +47,13 @@ func (a *api) methodsWithGeth(engine *geth.Engine) jsonrpc.Methods {
 	r := &gethReads{api: a, engine: engine, client: engine.Client, costly: fairqueue.NewQueue(max(1, runtime.NumCPU()/4))}
 	r.receipts, r.logCounts = lru.NewCache[common.Hash, []encodedReceipt](keptReceipts), lru.NewCache[common.Hash, uint64](maxLogBlocks)
 	r.brief, a.geth = fairqueue.NewQueue(max(1, runtime.NumCPU()/4)), r
+	r.stored, r.bulky = fairqueue.NewQueue(max(1, runtime.NumCPU()/4)), fairqueue.NewQueue(1)
 	methods := a.methods()
 	maps.Copy(methods, jsonrpc.Methods{
 		"eth_getBlockReceipts":        r.ofBlock("eth_getBlockReceipts"),
 		"eth_getTransactionByHash":    r.ofTransaction("eth_getTransactionByHash"),
 		"eth_getTransactionReceipt":   r.ofTransaction("eth_getTransactionReceipt"),
-		"eth_getRawTransactionByHash": r.rawTransaction,
+		"eth_getRawTransactionByHash": r.ofTransaction("eth_getRawTransactionByHash"),
 		"keelhaul_atPending":          atPending(methods),
 		"keelhaul_readResults":        r.readResults,
 		"keelhaul_estimateCalls":      r.estimateCalls,
@@ -128,9 +131,9 @@ func (r *gethReads) pass(ctx context.Context, call func() (json.RawMessage, erro
 	switch {
 	case err == nil:
 		return jsonrpc.Encoded(result), nil
-	case errors.Is(err, geth.ErrPruned):
+	case errors.Is(err, geth.ErrPruned), isAnswer && answered.Code == engineapi.CodeNeedsRoom:
 		return nil, err
-	case !isAnswer || answered.Code == engineapi.CodeNotReady || answered.Message == "transaction indexing is in progress":
+	case !isAnswer || answered.IsOutage():
 		return nil, r.errGethAway()
 	case answered.Code == engineapi.CodeTooLarge:
 		return nil, refusal.TooLarge.Saying("%s", answered.Message)
@@ -170,28 +173,6 @@ func (r *gethReads) firstKept(ctx context.Context) (promise.BlockNumber, error) 
 
 func (r *gethReads) errGethAway() error {
 	return refusal.Unavailable.Because("the execution client of %s is down, or catching up", r.rules.Name)
-}
-
-// readLatest calls a method that looks for a hash in all shown blocks. The engine does not know the blocks that it has pruned,
-// so this node's index must confirm a null.
-func (r *gethReads) readLatest(ctx context.Context, method string, hash common.Hash) (jsonrpc.Encoded, error) {
-	h, err := r.heads()
-	if err != nil {
-		return nil, err
-	}
-	var first promise.BlockNumber
-	isEnough := func(k engineapi.Kept) bool { first = promise.BlockNumber(k.Blocks); return true }
-	result, err := r.readIf(ctx, h.latest, isEnough, method, hash)
-	if first == 0 {
-		return result, err
-	}
-	switch place, found, findErr := r.history.Find(hash); {
-	case found && place.Block < first: // The engine may also fail over such a block, since its caches outlast it.
-		return nil, refusal.Pruned.Because("block %d", place.Block)
-	case string(result) == "null":
-		return result, findErr
-	}
-	return result, err
 }
 
 // withBlock returns the parameters of a call, with a block's number in place of the one at that index.
@@ -248,76 +229,6 @@ func (r *gethReads) ofSendable(name string, gasOf func(result []byte) (hexutil.U
 		}
 		return result, apitypes.WithGethMessage(err)
 	}
-}
-
-// ofBlock returns a method that reads the block which its first parameter selects, or answers null.
-func (r *gethReads) ofBlock(name string) jsonrpc.Method {
-	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
-		var which blockTag
-		if err := p[:min(len(p), 1)].Bind(&which); err != nil {
-			return nil, err
-		}
-		number, isShown, err := r.resolve(ctx, &which)
-		if err != nil || !isShown {
-			return nil, err
-		}
-		return r.readBlocks(ctx, number, number, name, withBlock(p, 0, number)...)
-	}
-}
-
-// ofTransaction returns a method that finds a transaction of a shown block by its hash, or answers null.
-func (r *gethReads) ofTransaction(name string) jsonrpc.Method {
-	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
-		var hash common.Hash
-		if err := p.Bind(&hash); err != nil {
-			return nil, err
-		}
-		result, err := r.readLatest(ctx, name, hash)
-		if err != nil {
-			return nil, err
-		}
-		var place struct {
-			BlockNumber hexutil.Uint64
-			BlockHash   common.Hash
-		}
-		if json.Unmarshal(result, &place) != nil { // geth's pool holds the transactions of a block that the chain has lost.
-			return nil, nil
-		}
-		if isShown, err := r.shows(ctx, geth.BlockID{Number: place.BlockNumber, Hash: place.BlockHash}); !isShown {
-			return nil, err
-		}
-		return result, nil
-	}
-}
-
-func (r *gethReads) rawTransaction(ctx context.Context, p jsonrpc.Params) (any, error) {
-	if tx, err := r.ofTransaction("eth_getTransactionByHash")(ctx, p); tx == nil {
-		return nil, err
-	}
-	return r.read(ctx, r.published().Shown, "eth_getRawTransactionByHash", p.Any()...)
-}
-
-// findBlock returns the number of the block with a hash, and whether the chain shows such a block.
-func (r *gethReads) findBlock(ctx context.Context, hash common.Hash) (promise.BlockNumber, bool, error) {
-	header, err := r.readLatest(ctx, "eth_getHeaderByHash", hash)
-	if err != nil {
-		return 0, false, err
-	}
-	var id geth.BlockID
-	if err := json.Unmarshal(header, &id); err != nil {
-		return 0, false, err
-	}
-	isShown, err := r.shows(ctx, id)
-	return promise.BlockNumber(id.Number), isShown, err
-}
-
-// shows reports whether a block of geth's is one that the chain shows. The zero ID, which stands for null, is not.
-func (r *gethReads) shows(ctx context.Context, id geth.BlockID) (bool, error) {
-	if id == (geth.BlockID{}) {
-		return false, nil
-	}
-	b, err := r.shownBlock(ctx, &blockTag{number: promise.BlockNumber(id.Number)})
-	return b != nil && b.Hash == id.Hash, err
 }
 
 // errReadTimeout has the code and the words of geth's own error.

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -168,5 +169,15 @@ func (r *gethReads) readResults(ctx context.Context, p jsonrpc.Params) (any, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, engineapi.ReadTimeout)
 	defer cancel()
-	return r.readBlocks(ctx, first, h.final, engineapi.MethodResultsAfter, from, hexutil.Uint64(h.final), final.Hash)
+	read := func(ctx context.Context) (jsonrpc.Encoded, error) {
+		return r.readBlocks(ctx, first, h.final, engineapi.MethodResultsAfter, from, hexutil.Uint64(h.final), final.Hash)
+	}
+	if first >= h.final { // Such a reader may wait for news, and its blocks are in the engine's memory.
+		return read(ctx)
+	}
+	page, err := inTurnOf(ctx, r.stored, read)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, r.errGethAway()
+	}
+	return page, err
 }

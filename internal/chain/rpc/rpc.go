@@ -236,12 +236,16 @@ func (a *api) transactionAt(ctx context.Context, p jsonrpc.Params) (any, error) 
 }
 
 // locate returns the shown block and the position that the index holds for a hash, or a nil block. The caller must
-// confirm the match. A hash that has left the index of pruned blocks looks like one that was never included.
+// confirm the match. A hash that has left the index of pruned blocks looks like one that was never included. On an EVM
+// chain the position may be false.
 func (a *api) locate(ctx context.Context, hash common.Hash) (b *history.Block, position promise.Position, err error) {
 	if _, err := a.heads(); err != nil {
 		return nil, 0, err
 	}
 	p, found, err := a.history.Find(hash)
+	if !found && a.geth != nil {
+		p.Block, found, err = a.geth.locateInEngine(ctx, hash, err)
+	}
 	if err != nil || !found {
 		return nil, 0, err
 	}

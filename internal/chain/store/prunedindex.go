@@ -14,7 +14,7 @@ import (
 // fillIndex asks the keepers, and the chain's other node, for what the index of pruned blocks lacks.
 func (d *Store) fillIndex(ctx context.Context, keepers []string) error {
 	oldest, err := d.History.Oldest()
-	if err != nil || d.keepsAllBlocks() || d.History.Pruned.Gaps(prunedindex.Span{End: oldest}) == nil {
+	if err != nil || d.History.Pruned.Gaps(prunedindex.Span{End: oldest}) == nil {
 		return nil // The goroutine that prunes meets the same error.
 	}
 	n := d.node

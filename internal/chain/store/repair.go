@@ -17,6 +17,7 @@ func (d *Store) repairHistory(ctx context.Context, repairer *copies.Repairer) er
 	err := repairer.Repair(ctx, first, final)
 	d.History.NoteLost(repairer.Lost())
 	if err == nil {
+		d.fetchedAt.Store(&losses)
 		err = d.fillIndex(ctx, repairer.Peers())
 	}
 	if err == nil && !d.History.IsRepaired() && d.Blocks.Oldest() > max(d.History.Kept.Block(), 1) {

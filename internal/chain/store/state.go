@@ -4,8 +4,6 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"io"
-	"os"
 	"path/filepath"
 
 	"github.com/keelhaul/keelhaul/internal/chain/machine"
@@ -18,32 +16,16 @@ import (
 
 // This file has what an EVM chain's disk does for its engine. It implements geth.Disk.
 
-// archiveFile marks the directory of a node that prunes nothing.
-const archiveFile = "chain-archive"
-
-// KeepForGood makes an EVM chain's node, and its engine, keep every block and state from now on.
-func KeepForGood(dir string) error {
-	return disk.WriteFile(filepath.Join(dir, archiveFile), func(io.Writer) error { return nil })
-}
-
-func isArchive(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, archiveFile))
-	return !errors.Is(err, os.ErrNotExist) // Pruning cannot be undone.
-}
-
 func (d *Store) isEVM() bool { return d.node.Net.Current().Chains[d.chain].IsEVM() }
-
-// keepsAllBlocks reports whether an EVM chain's node is an archive, or must keep the disks that release 5 needs.
-func (d *Store) keepsAllBlocks() bool { return d.isEVM() && (d.IsArchive() || !d.copiesStates.Load()) }
-
-// IsArchive implements geth.Disk.
-func (d *Store) IsArchive() bool { return d.isArchive }
 
 // State implements geth.Disk.
 func (d *Store) State() *copies.StateFile { return d.state }
 
-// FirstState implements geth.Disk.
-func (d *Store) FirstState() *copies.StateFile { return copies.NewStateFile(disk.OS, d.importDir()) }
+// HasFetchedBlocks implements geth.Disk.
+func (d *Store) HasFetchedBlocks() bool {
+	at := d.fetchedAt.Load()
+	return at != nil && *at == d.Blocks.Losses()
+}
 
 func (d *Store) importDir() string { return d.node.Net.ImportDir(d.node.ChainName()) }
 
@@ -100,7 +82,9 @@ func (d *Store) Retention() engineapi.Retention {
 		return engineapi.Retention{}
 	}
 	const spareShare = 10
-	return engineapi.Retention{FirstBlock: uint64(d.Blocks.Floor()), SpareBytes: uint64(d.RetainBytes() / spareShare)}
+	return engineapi.Retention{
+		FirstBlock: uint64(d.Blocks.Floor()), SpareBytes: uint64(d.RetainBytes() / spareShare), FinalEnd: uint64(d.final.Load().Number) + 1,
+	}
 }
 
 // floorForEngine lowers a floor to the blocks that a lost engine would need.

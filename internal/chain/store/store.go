@@ -68,11 +68,13 @@ type Store struct {
 	attestation *proofFile[protocol.Attestation]
 	voucher     *proofFile[protocol.Voucher]
 
-	// state.go has what these do for an EVM chain.
+	// state.go and archive.go have what these do for an EVM chain.
 	state        *copies.StateFile
-	isArchive    bool
-	copiesStates atomic.Bool   // whether release 6 is in force
-	wantedFloor  atomic.Uint64 // the first block that the tuning would keep
+	isArchive    atomic.Bool
+	firstStates  firstStates
+	fetchedAt    atomic.Pointer[uint64] // the value of the Blocks' Losses at which the last repair of blocks began, or nil
+	copiesStates atomic.Bool            // whether release 6 is in force
+	wantedFloor  atomic.Uint64          // the first block that the tuning would keep
 
 	waiting atomic.Pointer[func()] // the callback for the next fsync
 	wake    chan struct{}          // wakes the goroutine that fsyncs
@@ -108,7 +110,8 @@ func Open(n *node.Node, chain int) (*Store, *machine.State, error) {
 		jobs:  make(chan func(context.Context) error, 2),
 	}
 	d.Pages = d.newPages()
-	d.state, d.isArchive = copies.NewStateFile(disk.OS, n.DataDir), isArchive(n.DataDir)
+	d.state = copies.NewStateFile(disk.OS, n.DataDir)
+	d.isArchive.Store(isArchive(n.DataDir))
 	if err := d.state.Load(); err != nil {
 		return nil, nil, err
 	}
@@ -165,12 +168,17 @@ func (d *Store) RetainBytes() int64 { return d.node.Net.Tuning.RetainMiB << 20 }
 // shrink frees the space that a lowered RetainMiB makes surplus, before anything is written to a disk that may be full.
 // It has to index the history, so it leaves a log of the usual size alone, and does not slow that start.
 func (d *Store) shrink(segmentBytes int64) error {
-	if d.Blocks.Size() <= d.RetainBytes()+segmentBytes || d.keepsAllBlocks() {
+	if d.Blocks.Size() <= d.RetainBytes()+segmentBytes || d.IsArchive() {
+		return nil
+	}
+	if d.state.Block().Number > 0 { // Only a node that may prune has a copy of a later state.
+		d.copiesStates.Store(true)
+	} else if d.isEVM() {
 		return nil
 	}
 	err := d.indexAndPrune()
 	if errors.Is(err, syscall.ENOSPC) { // The keepers will fill the gap that this leaves in the index of pruned blocks.
-		err = d.History.Prune(d.floorAfter(0))
+		err = d.History.Prune(d.floorForEngine(d.floorAfter(0)))
 	}
 	if err != nil {
 		return err
@@ -259,6 +267,9 @@ func (d *Store) Follow(now time.Time, c *machine.Chain) {
 	d.compresses = c.Release() >= genesis.Release6
 	d.copiesStates.Store(c.Release() >= genesis.Release6)
 	if s := c.State(); s != nil {
+		if c.Release() < genesis.Release6 {
+			d.keepOldHistory()
+		}
 		d.noteFinal(c.SettlementHeight(), s.FinalID())
 		d.checkpointIfDue(now, s)
 	}
@@ -301,16 +312,16 @@ func (d *Store) indexAndPrune() (err error) {
 	}
 	floor := d.floorAfter(expired)
 	d.wantedFloor.Store(uint64(floor))
-	if d.keepsAllBlocks() {
-		if d.Blocks.Oldest() > 1 { // The engine may lack the old blocks too, and so their index.
-			expired = 0
-		}
-		return errors.Join(err, d.History.IndexFrom(min(expired+1, d.saved.Load().block)))
+	keepsAll := d.keepsAllBlocks()
+	if floor = d.floorForEngine(floor); keepsAll { // The blocks stay, and only their hashes move from memory to the disk.
+		floor = min(expired+1, d.saved.Load().block)
 	}
-	floor = d.floorForEngine(floor)
 	final := prunedindex.Span{End: max(floor, d.saved.Load().block)}
 	if err := errors.Join(err, d.History.Pruned.Cover(d.Blocks, final, floor)); err != nil {
 		return err
+	}
+	if keepsAll {
+		return d.History.IndexFrom(floor)
 	}
 	return d.History.Prune(floor)
 }

@@ -55,18 +55,44 @@ type Geth struct {
 	Stop func() error
 	// Log has what it has logged. Read it only after Kill.
 	Log *bytes.Buffer
+	// ended is closed once the process has.
+	ended chan struct{}
+}
+
+// HasEnded reports whether the process is gone.
+func (g *Geth) HasEnded() bool {
+	select {
+	case <-g.ended:
+		return true
+	default:
+		return false
+	}
 }
 
 // Start runs the engine of a chain in dir, and waits until it answers.
 func Start(t testing.TB, dir string, g *genesis.Genesis, chain int) *Geth {
 	t.Helper()
+	return running(t, start(t, geth.ProgramName, dir, g, chain))
+}
+
+// TryStart is Start for an engine that may end before it answers.
+func TryStart(t testing.TB, dir string, g *genesis.Genesis, chain int) *Geth {
+	t.Helper()
 	return start(t, geth.ProgramName, dir, g, chain)
+}
+
+func running(t testing.TB, started *Geth) *Geth {
+	t.Helper()
+	if started.HasEnded() {
+		t.Fatalf("the engine has ended:\n%s", started.Log)
+	}
+	return started
 }
 
 // StartStock is Start for stock geth, which gets the flags of the releases that had no other engine.
 func StartStock(t testing.TB, dir string, g *genesis.Genesis, chain int) *Geth {
 	t.Helper()
-	return start(t, Stock, dir, g, chain)
+	return running(t, start(t, Stock, dir, g, chain))
 }
 
 func start(t testing.TB, name, dir string, g *genesis.Genesis, chain int) *Geth {
@@ -88,14 +114,25 @@ func start(t testing.TB, name, dir string, g *genesis.Genesis, chain int) *Geth 
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}
-	started := &Geth{Client: geth.ClientOf(dir, listen), Log: &log, Kill: sync.OnceFunc(func() {
-		_, _ = command.Process.Kill(), command.Wait() // The process ends either way.
+	started := &Geth{Client: geth.ClientOf(dir, listen), Log: &log, ended: make(chan struct{})}
+	var endErr error
+	go func() {
+		endErr = command.Wait()
+		close(started.ended)
+	}()
+	started.Kill = sync.OnceFunc(func() {
+		_ = command.Process.Kill() // The process ends either way.
+		<-started.ended
 		release()
-	})}
-	started.Stop = func() error { return errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait()) }
+	})
+	started.Stop = func() error {
+		err := command.Process.Signal(syscall.SIGTERM)
+		<-started.ended
+		return errors.Join(err, endErr)
+	}
 	t.Cleanup(started.Kill)
 	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(20 * time.Millisecond) {
-		if _, err = started.BlockAt(t.Context(), "latest"); err == nil {
+		if _, err = started.BlockAt(t.Context(), "latest"); err == nil || started.HasEnded() {
 			return started
 		}
 		if time.Now().After(deadline) {

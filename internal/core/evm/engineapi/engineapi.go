@@ -17,7 +17,7 @@ import (
 const (
 	GenesisFile = "genesis.json"
 	JWTFile     = "jwt.hex"
-	// LegsSocket serves the methods of this package, and RPCSocket serves go-ethereum's.
+	// LegsSocket serves the methods of this package, and RPCSocket serves go-ethereum's, for a node of release 6.
 	LegsSocket = "legs.ipc"
 	RPCSocket  = "geth.ipc"
 )

@@ -1,0 +1,37 @@
+package execution
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/rawdb"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/ethdb"
+)
+
+// Guarantees: G24.
+func TestASealRefusesAValueThatItsParentDoesNotHave(t *testing.T) {
+	counter := crypto.CreateAddress(alice, 0)
+	for name, lose := range map[string]func(ethdb.Database){
+		"an account": func(db ethdb.Database) { rawdb.DeleteAccountSnapshot(db, crypto.Keccak256Hash(bob[:])) },
+		"a slot": func(db ethdb.Database) {
+			rawdb.DeleteStorageSnapshot(db, crypto.Keccak256Hash(counter[:]), crypto.Keccak256Hash(common.Hash{}.Bytes()))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, db := newRig(t), rawdb.NewMemoryDatabase()
+			r.flatCacheMiB = 1
+			r.start(db)
+			r.seal(r.block(1, r.call(nil, "66"+"5f546001015f55"+"5f5260076019f3"), r.call(&counter, ""), r.call(&bob, "")))
+			r.chain.Stop()
+			lose(db)
+			r.start(db)
+			var reported error
+			r.OnDamage = func(err error) { reported = err }
+			_, err := r.trySeal(r.block(2, r.call(&counter, ""), r.call(&bob, "")))
+			want(t, "whether the seal has failed, and has told of damage", errors.Is(err, errOldValue) && reported == err, true)
+			want(t, "the head", r.chain.CurrentBlock().Number.Uint64(), 1)
+		})
+	}
+}

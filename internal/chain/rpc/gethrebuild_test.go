@@ -1,0 +1,171 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	. "github.com/keelhaul/keelhaul/internal/chain/chaintest"
+	"github.com/keelhaul/keelhaul/internal/chain/engine"
+	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/copies"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A fakeDisk is a geth.Disk without keepers.
+type fakeDisk struct {
+	state                  *copies.StateFile
+	first                  []*copies.StateFile
+	final                  blockstore.ID
+	isArchive, isRepairing bool
+}
+
+func (d *fakeDisk) State() *copies.StateFile                                 { return d.state }
+func (d *fakeDisk) FirstStates() []*copies.StateFile                         { return d.first }
+func (*fakeDisk) KeepAsFirstState() error                                    { return nil }
+func (d *fakeDisk) HasFetchedBlocks() bool                                   { return !d.isRepairing }
+func (d *fakeDisk) StateWanted() (blockstore.ID, bool)                       { return d.final, false }
+func (*fakeDisk) FetchState(context.Context, func(blockstore.ID) bool) error { return nil }
+func (*fakeDisk) Retention() engineapi.Retention                             { return engineapi.Retention{} }
+func (d *fakeDisk) IsArchive() bool                                          { return d.isArchive }
+
+func (r *gethReadsRig) idAt(number promise.BlockNumber) blockstore.ID {
+	return blockstore.ID{Number: number, Hash: r.HashAt(number)}
+}
+
+func (r *gethReadsRig) copyAfter(number promise.BlockNumber) *copies.StateFile {
+	state := copies.NewStateFile(disk.OS, r.T.TempDir())
+	save := func(in *bufio.Reader) error { return state.Save(in, state.IsOlderThan) }
+	Want(r.T, "error", r.geth.ExportState(r.T.Context(), r.idAt(number), save), nil)
+	return state
+}
+
+// keepOnlyFrom leaves the node with the blocks from one on, as a rebuild from a checkpoint does until the repair.
+func (r *gethReadsRig) keepOnlyFrom(first promise.BlockNumber) {
+	r.api.history.Withdraw()
+	for number := first; number <= r.Sealed(); number++ {
+		r.api.history.Blocks.Confirm(r.idAt(number))
+	}
+	r.api.history.NoteRepaired(r.api.history.Blocks.Losses())
+}
+
+func (r *gethReadsRig) hasAside() bool {
+	_, err := os.Stat(filepath.Join(r.dir, engineapi.AsideDir))
+	return err == nil
+}
+
+// A rebuildCase is a chain of six slow blocks, with a copy after the fourth. stale is the directory of an engine that has only two.
+type rebuildCase struct {
+	*gethReadsRig
+	disk  *fakeDisk
+	txs   []common.Hash // by block
+	stale string
+}
+
+func newRebuildCase(t *testing.T, isArchive bool) *rebuildCase {
+	r := &rebuildCase{gethReadsRig: newGethReadsRig(t), txs: make([]common.Hash, 1)}
+	seal := func() common.Hash { // The slowest contracts take 5 s for the gas that these burn.
+		r.sealCreations("5f5fa0", "fe", "fe", "fe", "fe")
+		return r.hashesIn("latest")[0]
+	}
+	r.txs = append(r.txs, seal(), seal())
+	Want(t, "error", r.geth.Stop(), nil)
+	r.stale = r.dir
+	r.startEngine(t.TempDir())
+	r.txs = append(r.txs, seal(), seal(), seal(), seal())
+	r.disk = &fakeDisk{state: r.copyAfter(4), isArchive: isArchive}
+	r.engine.Disk = r.disk
+	return r
+}
+
+// Guarantees: G56.
+func TestAnEngineGivesUpNoBlocksWhileItsNodeFetchesTheMissingOnes(t *testing.T) {
+	for name, c := range map[string]struct{ isArchive, isEmpty bool }{
+		"an archive that was away": {true, false}, "a node that was away": {false, false}, "a new archive": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRebuildCase(t, c.isArchive)
+			if c.isEmpty {
+				r.stale = t.TempDir()
+			}
+			r.startEngine(r.stale)
+			r.keepOnlyFrom(4)
+			r.disk.isRepairing = true
+			Want(t, "whether the engine waits", r.sealLastAgain() != nil, true)
+			r.keepOnlyFrom(1)
+			r.disk.isRepairing = false
+			Want(t, "error", r.sealLastAgain(), nil)
+			for number := range promise.BlockNumber(6) {
+				r.wantPruned(number+1, r.txs[number+1], false)
+			}
+		})
+	}
+}
+
+func TestADatabaseThatACopyReplacesIsSetAside(t *testing.T) {
+	r := newRebuildCase(t, true)
+	r.startEngine(r.stale)
+	r.keepOnlyFrom(4)
+	Want(t, "error", r.sealLastAgain(), nil)
+	Want(t, "the engine's condition", r.condition(), engineapi.Condition{Kept: engineapi.Kept{Blocks: 4, States: 4}, HasAside: true})
+}
+
+func TestAnArchiveStartsFromItsFirstStateAndNotFromTheLatest(t *testing.T) {
+	for isArchive, wanted := range map[bool]uint64{true: 2, false: 4} {
+		r := newRebuildCase(t, isArchive)
+		r.disk.first = []*copies.StateFile{r.copyAfter(2)}
+		r.startEngine(t.TempDir())
+		r.keepOnlyFrom(2)
+		Want(t, "error", r.sealLastAgain(), nil)
+		Want(t, "the engine's first block", r.condition().Blocks, wanted)
+		Want(t, "whether an empty database has been kept", r.hasAside(), false)
+	}
+}
+
+// Guarantees: G56.
+func TestAnEngineGetsPastAFalseBlock(t *testing.T) {
+	for name, isAside := range map[string]bool{"by a copy": false, "by its old database": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newGethReadsRig(t)
+			r.sealLog()
+			r.falsify = func(order engine.Order) *engine.Order {
+				order.Legs = slices.Clone(order.Legs)
+				order.Legs[0].Raw = r.creation(r.nonce-1, "60015f55")
+				return &order
+			}
+			r.sealLog()
+			r.falsify = nil
+			r.sealLog()
+			last := r.sealLog()
+			later, old := r.copyAfter(3), r.dir
+			d := &fakeDisk{state: copies.NewStateFile(disk.OS, t.TempDir()), final: r.idAt(3)}
+			r.engine.Disk = d
+			Want(t, "error", r.geth.Stop(), nil)
+			r.startEngine(t.TempDir())
+			if err := r.sealLastAgain(); err == nil || !strings.Contains(err.Error(), "execute block 2 again") {
+				t.Fatalf("without the false block's state: %v", err)
+			}
+			if !isAside {
+				d.state = later
+			} else {
+				aside := filepath.Join(r.dir, engineapi.AsideDir)
+				Want(t, "error", errors.Join(os.Mkdir(aside, 0o700), os.Rename(filepath.Join(old, "geth/chaindata"), filepath.Join(aside, "1"))), nil)
+				var running sync.WaitGroup
+				running.Go(func() { r.engine.Run(t.Context()) })
+				t.Cleanup(running.Wait)
+			}
+			eventually(t, "the engine catches up", r.sealLastAgain)
+			r.wantPruned(4, last, false)
+		})
+	}
+}
