@@ -20,7 +20,7 @@ func (r *Record) ClaimWithArchive(ctx context.Context, receipt *promise.Receipt,
 		})
 		if err == nil {
 			excerpts = append(excerpts, excerpt)
-		} else if !errors.Is(err, ErrPruned) { // A block that never became final needs no excerpt.
+		} else if !errors.Is(err, ErrPruned) && !errors.Is(err, ErrLost) { // The network may have the block, or it never became final.
 			return err
 		}
 	}

@@ -10,8 +10,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/penalty"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -189,12 +191,9 @@ func (n *Network) checkTerms(
 // checkFloor rejects a penalty below the least that a request gets. The promise binds all the same, and is honest if an
 // earlier copy of the request named that penalty.
 func (n *Network) checkFloor(p *promise.Promise, request Request) error {
-	least := n.LeastPenalty(request.Txs)
-	if request.Penalty != nil && request.Penalty.Cmp(least) < 0 {
-		least = request.Penalty
-	}
-	if p.Penalty.CmpBig(least) < 0 {
-		return fmt.Errorf("%w: its penalty is %s wei, and should be at least %s", promise.ErrInvalidReceipt, p.Penalty.Dec(), least)
+	_, baseFees := n.feesOf(request.Txs)
+	if least := n.rates().Floor(baseFees, &penalty.Terms{Cap: amountOf(request.Penalty)}); p.Penalty.Lt(&least) {
+		return fmt.Errorf("%w: its penalty is %s wei, and should be at least %s", promise.ErrInvalidReceipt, p.Penalty.Dec(), least.Dec())
 	}
 	return nil
 }
@@ -332,31 +331,37 @@ func checkRequestID(r *promise.Receipt, requestID common.Hash) error {
 
 // Penalty returns the penalty that the fees of txs buy: PenaltyMultiple times those fees, but at most MaxPenalty.
 func (n *Network) Penalty(txs []*types.Transaction) *big.Int {
-	return n.penaltyAt(txs, Chain.pricePaid)
+	fees, _ := n.feesOf(txs)
+	return new(n.rates().Bought(fees)).ToBig()
 }
 
 // LeastPenalty returns the lowest penalty that txs get if Penalty is not on sale: what their base fees buy, but at most
 // LargePenalty.
 func (n *Network) LeastPenalty(txs []*types.Transaction) *big.Int {
-	least := n.penaltyAt(txs, func(c Chain, _ *types.Transaction) *big.Int { return new(big.Int).SetUint64(c.BaseFee) })
-	if n.LargePenalty != nil && least.Cmp(n.LargePenalty) > 0 {
-		least.Set(n.LargePenalty)
-	}
-	return least
+	_, baseFees := n.feesOf(txs)
+	return new(n.rates().Floor(baseFees, new(penalty.Terms))).ToBig()
 }
 
-func (n *Network) penaltyAt(txs []*types.Transaction, price func(Chain, *types.Transaction) *big.Int) *big.Int {
-	penalty := new(big.Int)
+func (n *Network) rates() *penalty.Rates {
+	return &penalty.Rates{Multiple: n.PenaltyMultiple, Max: amountOf(n.MaxPenalty), Large: amountOf(cmp.Or(n.LargePenalty, n.MaxPenalty))}
+}
+
+// feesOf returns the fees that txs surely pay, and those that they would pay at the base fee.
+func (n *Network) feesOf(txs []*types.Transaction) (fees, baseFees uint256.Int) {
 	for _, tx := range txs {
 		chain, _ := n.ChainByID(tx.ChainId().Uint64())
-		fee := new(big.Int).Mul(price(chain, tx), new(big.Int).SetUint64(chain.PaidGas(tx)))
-		penalty.Add(penalty, fee)
+		fees = penalty.Sum(fees, penalty.Fee(chain.PaidGas(tx), amountOf(chain.pricePaid(tx))))
+		baseFees = penalty.Sum(baseFees, penalty.Fee(chain.PaidGas(tx), uint256.Int{chain.BaseFee}))
 	}
-	penalty.Mul(penalty, new(big.Int).SetUint64(n.PenaltyMultiple))
-	if penalty.Cmp(n.MaxPenalty) > 0 {
-		penalty.Set(n.MaxPenalty)
+	return fees, baseFees
+}
+
+// amountOf converts wei, and saturates. Nil is zero.
+func amountOf(wei *big.Int) (amount uint256.Int) {
+	if wei != nil && amount.SetFromBig(wei) {
+		amount.SetAllOne()
 	}
-	return penalty
+	return amount
 }
 
 // pricePaid returns what a transaction pays for each gas on the chain.

@@ -72,6 +72,11 @@ func UnpackBundle(packed []byte) (*Bundle, error) {
 	return b, nil
 }
 
+// HasLegOn reports whether the promise has a leg on that chain.
+func (p *Promise) HasLegOn(chainID uint64) bool {
+	return slices.ContainsFunc(p.Legs, func(leg Leg) bool { return leg.ChainID == chainID })
+}
+
 // LegsFollow reports whether the promise's legs on each chain have consecutive positions in one block.
 func (p *Promise) LegsFollow() bool {
 	lastOnChain := map[uint64]Leg{}

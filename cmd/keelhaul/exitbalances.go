@@ -54,7 +54,10 @@ func (e *chainExit) balances(ctx context.Context, status *exitStatus) ([]ledger.
 func (e *chainExit) balancesWithin(ctx context.Context, status *exitStatus, least, most uint256.Int) ([]ledger.Account, error) {
 	var losses exitLosses
 	if e.keepsState {
-		outsideVault := excess(excess(status.Supply, status.Stray), uint256.Int(status.Withdrawing))
+		outsideVault := excess(uint256.Int(status.Supply), uint256.Int(status.Withdrawing))
+		if !e.chain(e.name).HasBroughtState() { // Otherwise the stray ether may be the chain's own, and no part of the supply.
+			outsideVault = excess(outsideVault, uint256.Int(status.Stray))
+		}
 		losses.add(outsideVault, "the ledger would no longer redeem the %s that it has paid there, which their owners should withdraw")
 		losses.add(excess(uint256.Int(status.Supply), outsideVault),
 			"%s are in the deposit vault, and so with their owners on neither chain; let the withdrawals end, and run keelhaul collateral refund for any rest")

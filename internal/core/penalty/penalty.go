@@ -3,6 +3,7 @@
 // answers. All amounts are in wei, and no input makes one overflow.
 //
 //   - penalty.go has what fees buy, and the least and the most that a request gets.
+//   - sureties.go says who repays a penalty.
 //   - release6.go has the rules that differ until release 7 is in force.
 package penalty
 
@@ -62,6 +63,14 @@ func (r *Rates) OfSplit(fee uint256.Int, t *Terms) uint256.Int {
 // this is the least that it can be, and a claim of the receipt pays the rest.
 func (r *Rates) OfLostSplit(baseFee uint256.Int, t *Terms) uint256.Int {
 	return Least(r.Floor(baseFee, t), r.Max)
+}
+
+// Sum adds, and saturates.
+func Sum(a, b uint256.Int) uint256.Int {
+	if _, overflows := a.AddOverflow(&a, &b); overflows {
+		a.SetAllOne()
+	}
+	return a
 }
 
 // times multiplies, and saturates.

@@ -2,6 +2,7 @@ package penalty
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/holiman/uint256"
 )
@@ -16,4 +17,10 @@ func (r *Rates) FloorBeforeRelease7(baseFee uint256.Int, t *Terms) uint256.Int {
 // OfSplitBeforeRelease7 is what the record took for OfSplit and OfLostSplit. It pays the terms' Cap, whatever the fee buys.
 func (r *Rates) OfSplitBeforeRelease7(fee uint256.Int, t *Terms) uint256.Int {
 	return Least(cmp.Or(t.Cap, Most(t.Min, r.Bought(fee))), r.Max)
+}
+
+// BearersBeforeRelease7 is what the record took for Bearers. A chain with its own ether also bears a promise that was kept.
+func BearersBeforeRelease7(legs []JudgedLeg) []int {
+	excusedMiss := JudgedLeg{IsMissed: true, IsExcused: true}
+	return Bearers(append(slices.Clip(legs), excusedMiss))
 }

@@ -174,6 +174,9 @@ type SettlementStatus struct {
 	Deposits []byte `pb:"131"`
 	// Page is the cashbook's last page. It is zero before release 6.
 	Page page.ID `pb:"300"`
+	// Unheard is by how many blocks Height is ahead of the last that the sequencers are known to have seen, and at least 1. It is 0
+	// while no chain has a surety, and from a member of release 6.
+	Unheard uint64 `pb:"410"`
 }
 
 // AskedAt returns when the question was sent, for its sender, who gets the answer now. A link that lags delivers a

@@ -52,7 +52,7 @@ type Cause uint8
 // The numbers of the causes are part of the digest (step 7).
 const (
 	Penalty       Cause = iota // a payment to a beneficiary at a verdict
-	Repayment                  // a payment of a debt out of a deposit
+	Repayment                  // a payment of a debt, out of a deposit or the free escrow
 	Reward                     // the reporter's part of a slash
 	Burn                       // the rest of a slash
 	EscrowDeposit              // a whole deposit to the escrow, before its repayments
@@ -167,6 +167,17 @@ func (l *Ledger) DepositBond(amount uint256.Int) { l.deposit(BondDeposit, &l.Bon
 
 func (l *Ledger) deposit(cause Cause, into *uint256.Int, amount uint256.Int) {
 	l.addEntry(cause, common.Address{}, amount)
+	add(into, l.repay(amount))
+}
+
+// RepayDebts pays debts out of the free escrow, oldest first (step 4).
+func (l *Ledger) RepayDebts() {
+	free := take(&l.Escrow, minus(l.Escrow, l.Reserved))
+	add(&l.Escrow, l.repay(free))
+}
+
+// repay pays debts out of an amount, oldest first, and returns the rest.
+func (l *Ledger) repay(amount uint256.Int) uint256.Int {
 	for len(l.Debts) > 0 && !amount.IsZero() {
 		debt := &l.Debts[0]
 		repaid := take(&amount, debt.Amount)
@@ -177,7 +188,7 @@ func (l *Ledger) deposit(cause Cause, into *uint256.Int, amount uint256.Int) {
 			l.Debts = l.Debts[1:]
 		}
 	}
-	add(into, amount)
+	return amount
 }
 
 // Announce starts a withdrawal from the escrow. The caller announces withdrawals in the order of their due blocks.

@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/recordstore"
+	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -43,8 +44,8 @@ type pager struct {
 	scanned int       // how many events have been examined, whether or not they passed the filter
 	// selected, unless it is nil, holds the only beneficiaries whose events pass the filter.
 	selected map[common.Address]bool
-	// presumed is what a predecessor's lost blocks have paid. A verdict counts that, whereas a block's outcomes do not.
-	presumed []record.PresumedPayment
+	// withState gives the state, which knows all that a promise has been paid. A block's outcomes have only that block's part.
+	withState func(func(*rules.State) error) error
 }
 
 // getEvents implements keelhaul_getEvents. Its third parameter selects the events of several beneficiaries, so that a
@@ -122,11 +123,11 @@ func (q *Service) eventsPage(
 	head := q.store.Head()
 	age := time.Since(head.Published)
 	page := &pager{
-		store:    q.blocks,
-		task:     fairqueue.Of(ctx),
-		selected: selected,
-		presumed: head.Presumed,
-		Events:   api.Events{SettlementBlock: quantity(head.Height), AgeMs: quantity(age.Milliseconds())},
+		store:     q.blocks,
+		task:      fairqueue.Of(ctx),
+		selected:  selected,
+		withState: q.store.WithState,
+		Events:    api.Events{SettlementBlock: quantity(head.Height), AgeMs: quantity(age.Milliseconds())},
 	}
 	if cursor != nil {
 		page.Next = *cursor
@@ -238,10 +239,14 @@ func (p *pager) addVerdicts() error {
 			if p.full() {
 				return nil
 			}
-			v := &outcomes[uint64(p.Next.Skip)-passed]
-			if p.admit(v.Beneficiary, verdictBytes) {
-				p.addVerdict(v)
+			v := outcomes[uint64(p.Next.Skip)-passed] // A copy, since other pages share the outcomes.
+			if !p.admit(v.Beneficiary, verdictBytes) {
+				continue
 			}
+			if err := p.withState(func(s *rules.State) error { v.Paid = s.PaidInAll(&v); return nil }); err != nil {
+				return err
+			}
+			p.addVerdict(&v)
 		}
 		passed += uint64(len(outcomes))
 	}
@@ -268,9 +273,6 @@ func (p *pager) addVerdict(v *record.PromiseOutcome) {
 	status, missed, paid := "honored", []byte("[]"), v.Paid
 	if v.Missed != 0 {
 		status = "broken"
-		if i := slices.IndexFunc(p.presumed, func(lost record.PresumedPayment) bool { return lost.PromiseHash == v.PromiseHash }); i >= 0 {
-			paid.Add(&paid, &p.presumed[i].Amount)
-		}
 		missed, _ = json.Marshal(legIndexes(v.Missed)) // cannot fail for numbers
 	}
 	const format = `{"sequence":"%#x","promiseHash":"%#x","beneficiary":"%#x","status":%q,"paid":%q,` +

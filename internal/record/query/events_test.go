@@ -238,3 +238,17 @@ func TestFullPagesAreThoseThatComeOneByOne(t *testing.T) {
 		}
 	}
 }
+
+// Guarantees: G1.
+func TestAVerdictsEventSaysAllThatItsPromiseWasPaid(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	g.AddStatement(g.Promise(3500, 1, g.Leg(rulestest.Ferrow, 1, 0, 1)))
+	g.EndBlock()
+	g.EndBlock(g.OperatorTxOf(record.DepositEscrow, 500, common.Address{}))
+	result, err := readyServiceOf(t, g, 1024).getEvents(t.Context(), jsonrpc.Params{mustJSON(t, "verdicts"), mustJSON(t, api.Cursor{From: new(quantity(1))})})
+	must(t, err)
+	var page struct{ Items []struct{ Paid quantity } }
+	if must(t, json.Unmarshal(result.(jsonrpc.Encoded), &page)); len(page.Items) != 1 || page.Items[0].Paid != 3500 {
+		t.Errorf("the events are %s", result)
+	}
+}

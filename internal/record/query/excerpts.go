@@ -72,7 +72,7 @@ func (q *Service) CheckWithExcerpts(ctx context.Context, a *record.Action, other
 		}
 		for _, subject := range lack.Subjects {
 			excerpt, err := q.findExcerpt(ctx, subject, others)
-			if errors.Is(err, refusal.Pruned) {
+			if refusal.IsForgotten(err) {
 				return false, lack.Refusal
 			} else if err != nil {
 				return false, err
@@ -83,7 +83,7 @@ func (q *Service) CheckWithExcerpts(ctx context.Context, a *record.Action, other
 	}
 }
 
-// findExcerpt returns refusal.Pruned only if this node and all the others have said so.
+// findExcerpt says that the block is pruned or lost only if this node and all the others have said so.
 func (q *Service) findExcerpt(ctx context.Context, subject record.Subject, others Caller) (*record.Excerpt, error) {
 	height := q.store.Head().Height
 	excerpt, ownErr := q.blocks.Excerpt(subject, height)
@@ -97,16 +97,16 @@ func (q *Service) findExcerpt(ctx context.Context, subject record.Subject, other
 	switch {
 	case err == nil && excerpt.Leaf.Shows(subject):
 		return excerpt, nil
-	case isAllPruned(err):
+	case isAllForgotten(err):
 		return nil, ownErr
 	}
 	return nil, refusal.Unavailable.Because("this member lacks an old block, and a node that may have it does not answer")
 }
 
-// isAllPruned reports whether err, or each of the errors that it joins, is refusal.Pruned.
-func isAllPruned(err error) bool {
+// isAllForgotten reports whether err, or each of the errors that it joins, says that the block is gone.
+func isAllForgotten(err error) bool {
 	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
-		return !slices.ContainsFunc(joined.Unwrap(), func(err error) bool { return !errors.Is(err, refusal.Pruned) })
+		return !slices.ContainsFunc(joined.Unwrap(), func(err error) bool { return !refusal.IsForgotten(err) })
 	}
-	return errors.Is(err, refusal.Pruned)
+	return refusal.IsForgotten(err)
 }

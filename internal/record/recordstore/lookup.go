@@ -64,6 +64,16 @@ func (s *Store) Statement(sequence promise.Sequence) (p *promise.Promise, record
 	return p, recordedAt, nil
 }
 
+// SkippedAt returns the block that has skipped a sequence number, for which Statement has found nothing and no error.
+func (s *Store) SkippedAt(sequence promise.Sequence) uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if i := sort.Search(len(s.indexes), func(i int) bool { return s.indexes[i].First > sequence }); i < len(s.indexes) {
+		return s.indexes[i].number
+	}
+	return 0
+}
+
 // Statements returns a body with at most limit consecutive statements of one block, and that block's number. The first
 // statement is the one with that sequence number or, if the record skipped the number, the next one.
 func (s *Store) Statements(sequence promise.Sequence, limit uint64) (body *record.Body, recordedAt uint64, err error) {

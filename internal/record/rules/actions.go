@@ -82,7 +82,7 @@ func (e *evidence) checkClaim(by issuer, r *promise.Receipt) (done bool, err err
 	if e.isRecorded(p) {
 		return true, nil
 	}
-	if e.now <= e.claimsUntil(p) || e.awaitsStatement(r) {
+	if e.now <= e.lastClaimBlock(p.Deadline) || e.isInSkippedWindow(r) || e.awaitsStatement(r) {
 		return false, nil
 	}
 	return false, e.checkInTime(by, p)
@@ -285,6 +285,7 @@ func (a *blockApplier) claim(by issuer, r *promise.Receipt) *trackedPromise {
 		a.presumePaid(by, &r.Promise)
 	}
 	t := a.track(&r.Promise, false)
+	a.countSkipCost(t)
 	t.Issuer, t.IsUnstated = by, !a.blamesChainsForAll()
 	if by == thisNetwork || a.isTrusted(by, r) {
 		return t

@@ -78,6 +78,7 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	a.unpromised = a.findUnpromised()
 	a.judgeOpen()           // step 4, the untracked promises
 	a.judgeTracked()        // step 4, the tracked promises
+	a.repayDebts()          // step 4, the debts
 	a.dropStatedRollups()   // step 4, the blocks that await statements no longer
 	a.creditWithdrawals()   // step 4, the users' withdrawals
 	a.removeSettledChains() // step 4, the closed chains
@@ -342,6 +343,13 @@ func (a *blockApplier) judge(p *promise.Promise, missed uint16, reserved, isUnst
 	a.verdicts.Broken = append(a.verdicts.Broken, record.PromiseOutcome{
 		Sequence: p.Sequence, PromiseHash: hash, Beneficiary: p.Beneficiary, Paid: paid, Missed: missed,
 	})
+}
+
+// repayDebts follows the verdicts, which have freed their reserves.
+func (a *blockApplier) repayDebts() {
+	if !a.isBeforeRelease7() {
+		a.Ledger.RepayDebts()
+	}
 }
 
 // carryOutSlashes is step 5. A slash waits until both its promises are due, so that their penalties are paid before

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
@@ -40,6 +41,8 @@ type evidence struct {
 	now uint64
 	// foreseesRelease7 has the rules of release 7 answer, although they are not in force yet.
 	foreseesRelease7 bool
+	// skipCosts has the results of costOf.
+	skipCosts map[*skip]*uint256.Int
 	// pruned is set if a lookup needed a pruned block. That is harmless only for a block beyond the look-back.
 	pruned bool
 	// err is the first failure of history, other than refusal.Pruned.

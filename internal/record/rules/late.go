@@ -76,8 +76,8 @@ func (e *evidence) checkLateClaim(a *record.Action) (missed uint16, err error) {
 	switch {
 	case p.Deadline < e.Tree.First: // It may have been paid before the paid list began.
 		return 0, expired("its deadline came before release 6")
-	case a.Claim.Verify(e.domain, e.signersFor(e.now-e.genesis.ClaimWindow)) != nil: // Or a stolen key would bind for ever.
-		return 0, expired("its key is retired")
+	case e.hasLapsed(a.Claim, e.now): // Or a stolen key would bind for ever.
+		return 0, refusal.ClaimExpired.Because("the window of promise %d has closed, and its key is retired", p.Sequence)
 	}
 	var lacking []record.Subject
 	for i := range p.Legs {

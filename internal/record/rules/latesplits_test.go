@@ -115,6 +115,10 @@ func TestASplitBeforeAnOverrideIsPaid(t *testing.T) {
 					s.EndBlock(s.WithExcerpts(report), s.ClaimOf(s.promise))
 				}
 				wantPaid(t, s.Game, splitPenalty+2)
+				outcome := &record.PromiseOutcome{PromiseHash: s.promise.Hash(), Paid: uint256.Int{2}, Missed: 2}
+				if paid := s.PaidInAll(outcome); paid != s.promise.Penalty {
+					t.Errorf("the verdict's event would say that %s wei were paid", &paid)
+				}
 				wantReplayWithoutOldBlocks(t, s.Game)
 			})
 		}

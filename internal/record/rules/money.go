@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/holiman/uint256"
+
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/core/penalty"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/promise"
@@ -158,21 +162,63 @@ func (s *State) checkSurety(tx *record.OperatorTx) error {
 	return nil
 }
 
-// chargeSureties has the chains that have missed a promise's legs repay its penalty, as far as they have sureties.
+// chargeSureties has the bearers of a judged promise repay its penalty, as far as they have sureties.
 func (a *blockApplier) chargeSureties(p *promise.Promise, missed uint16) {
-	rest := cappedPenalty(p)
-	for i := 0; a.Transit != nil && i < len(p.Legs); i++ {
+	if a.Transit == nil {
+		return
+	}
+	legs, chains := make([]penalty.JudgedLeg, len(p.Legs)), make([]int, len(p.Legs))
+	for i := range p.Legs {
 		chain := a.genesis.ChainByID(p.Legs[i].ChainID)
-		if chain >= 0 && missed&(1<<i) != 0 && !a.wasStatedInOutage(chain, &p.Legs[i]) {
-			rest = a.Transit.Chains[chain].Cover(a.Ledger, rest)
+		chains[i], legs[i].IsMissed = chain, missed&(1<<i) != 0
+		legs[i].IsExcused = legs[i].IsMissed && (chain < 0 || a.wasStatedInOutage(chain, &p.Legs[i]))
+		legs[i].HasOwnEther = chain >= 0 && a.genesis.Chains[chain].HasBroughtState()
+	}
+	bearers := penalty.Bearers
+	if a.isBeforeRelease7() {
+		bearers = penalty.BearersBeforeRelease7
+	}
+	rest := cappedPenalty(p)
+	for _, leg := range bearers(legs) {
+		rest = a.Transit.Chains[chains[leg]].Cover(a.Ledger, rest)
+	}
+}
+
+// suretiesOnSale returns, by chain, the surety against which the book may sell penalties, or nil. After an override the book
+// does not know the promises of the log before, so their penalties are taken out here.
+func (s *State) suretiesOnSale() []*uint256.Int {
+	amounts := make([]*uint256.Int, len(s.Chains))
+	var fence promise.Sequence
+	for _, k := range s.openSkips() {
+		fence = k.Numbers.First + promise.Sequence(k.Numbers.Count)
+	}
+	for chain := 0; s.Transit != nil && chain < len(amounts); chain++ {
+		if pledged := s.Transit.Chains[chain].Surety; pledged != nil {
+			amounts[chain] = pledged.Amount.Clone()
 		}
 	}
-	// Ether that a chain has brought may have cost nothing. So its surety repays what that ether has bought, whoever is to blame.
-	for i := 0; a.Transit != nil && i < len(p.Legs); i++ {
-		if chain := a.genesis.ChainByID(p.Legs[i].ChainID); chain >= 0 && a.genesis.Chains[chain].HasBroughtState() {
-			rest = a.Transit.Chains[chain].Cover(a.Ledger, rest)
+	takeOut := func(p *promise.Promise) {
+		for chain, amount := range amounts {
+			if amount != nil && p.HasLegOn(s.genesis.Chains[chain].ChainID) {
+				*amount = above(*amount, p.Penalty)
+			}
 		}
 	}
+	var p promise.Promise
+	for in := (wire.Reader{Rest: s.Open}); in.More(); takeOut(&p) {
+		sequence := promise.Sequence(in.Uint())
+		if sequence >= fence {
+			break
+		}
+		in.Uint() // whether it is reserved
+		in.Statement(&p, sequence)
+	}
+	for _, t := range s.Tracked {
+		if t.Issuer == thisNetwork && t.Promise.Sequence < fence && t.Verdict.JudgedAt == 0 && !t.IsUnstated {
+			takeOut(&t.Promise)
+		}
+	}
+	return amounts
 }
 
 // applyTransit is the part of step 1 in which a final block credits payouts and completes deposits. It returns the credits

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/penalty"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -12,16 +13,9 @@ import (
 // ../transit/README.md. A chain's own word would not do, since its team could deny any leg. But no team can keep the sequencers from
 // settlement, which writes in each block how recently their log has moved (record.Complete).
 
-// These times are part of the rules.
-const (
-	// longestFailoverMs is that of G17. Any longer silence is an outage.
-	longestFailoverMs = 3000
-	// deliveryMs is how long the sequencers must outlive a statement for its legs to count as delivered. They promise nothing
-	// to a chain that takes a third of that.
-	deliveryMs = 1000
-	// leastSilentBlocks allows for the time that a block takes to reach the sequencers' log, and their answer the next block.
-	leastSilentBlocks = 3
-)
+// deliveryMs is how long the sequencers must outlive a statement for its legs to count as delivered. They promise nothing
+// to a chain that takes a third of that. It is part of the rules.
+const deliveryMs = 1000
 
 // outageState is what the State keeps of the sequencers' outages while some chain has a surety, from release 6 on.
 type outageState struct {
@@ -51,7 +45,7 @@ func (a *blockApplier) noteOutage() {
 	s := a.Outages
 	s.Heard = max(s.Heard, min(a.block.CompleteAt(), a.Height))
 	s.Recent = slices.DeleteFunc(s.Recent, func(o outage) bool { return o.Last+a.lookback < a.Height })
-	if a.Height-s.Heard <= max(leastSilentBlocks, blocksIn(a.genesis, longestFailoverMs)) {
+	if a.Height-s.Heard <= penalty.LongestSilence(a.genesis) {
 		return
 	}
 	// The block that ends the silence may bring the last statements from before it.

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/record"
 )
@@ -57,6 +58,16 @@ func (s *State) PaidVerdict(hash common.Hash) (v record.Verdict, isPaid bool) {
 	}
 	v = s.oldVerdicts[hash]
 	return v, v.Missed != 0
+}
+
+// PaidInAll returns what a judged promise has been paid by now. Beside its outcome's payment, that counts the splits of its legs,
+// what a predecessor's lost blocks have paid, and the repayments of its debt.
+func (s *State) PaidInAll(o *record.PromiseOutcome) uint256.Int {
+	v, isListed := s.PaidVerdict(o.PromiseHash)
+	if o.Missed == 0 || !isListed {
+		return o.Paid
+	}
+	return above(v.Penalty, s.Ledger.Owed(o.PromiseHash))
 }
 
 func (p *paidSplit) verdict() record.Verdict {

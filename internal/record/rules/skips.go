@@ -3,6 +3,8 @@ package rules
 import (
 	"slices"
 
+	"github.com/holiman/uint256"
+
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -49,7 +51,7 @@ func (a *blockApplier) noteSkip(first promise.Sequence) {
 		s.Open = append(s.Open, skip{
 			Numbers:       record.Span{First: first, Count: uint64(a.block.First - first)},
 			FirstDeadline: s.LastDeadline - min(s.LastDeadline, a.lookback),
-			ClaimsUntil:   a.Height + max(a.lookback, uint64(skipWindowMs/a.genesis.SettlementBlockMs)),
+			ClaimsUntil:   a.Height + a.skipWindow(),
 		})
 		a.postponeWithdrawals()
 	}
@@ -92,13 +94,81 @@ func (s *State) skipsUntil() (last uint64) {
 	return last
 }
 
-// claimsUntil returns the last block in which a promise of this network can be claimed.
-func (s *State) claimsUntil(p *promise.Promise) uint64 {
-	last := s.lastClaimBlock(p.Deadline)
-	for _, k := range s.openSkips() {
-		if k.Numbers.Has(p.Sequence) && p.Deadline >= k.FirstDeadline {
-			return max(last, k.ClaimsUntil)
+// skipOf returns the open skip that may have lost a promise, or nil.
+func (s *State) skipOf(p *promise.Promise) *skip {
+	skips := s.openSkips()
+	for i := range skips {
+		if skips[i].Numbers.Has(p.Sequence) && p.Deadline >= skips[i].FirstDeadline {
+			return &skips[i]
 		}
 	}
-	return last
+	return nil
+}
+
+// claimsUntil returns the last block in which a promise of this network can be claimed.
+func (s *State) claimsUntil(p *promise.Promise) uint64 {
+	if k := s.skipOf(p); k != nil {
+		return max(s.lastClaimBlock(p.Deadline), k.ClaimsUntil)
+	}
+	return s.lastClaimBlock(p.Deadline)
+}
+
+// skipWindow returns for how many blocks a skip is open.
+func (s *State) skipWindow() uint64 {
+	return max(s.lookback, uint64(skipWindowMs/s.genesis.SettlementBlockMs))
+}
+
+// hasLapsed reports whether, in a block, the claim window of every deadline for which a receipt's key is registered has closed.
+func (s *State) hasLapsed(r *promise.Receipt, block uint64) bool {
+	return r.Verify(s.domain, s.signersFor(block-min(block, s.genesis.ClaimWindow))) != nil
+}
+
+// isInSkippedWindow reports whether a skip keeps a valid receipt claimable. Nothing tells a thief's receipts from the honest ones of
+// the same key. So a skip revives no key that had lapsed, and one that lapses later gets no more than an honest log can have lost.
+func (e *evidence) isInSkippedWindow(r *promise.Receipt) bool {
+	p := &r.Promise
+	k := e.skipOf(p)
+	switch {
+	case k == nil || e.now > k.ClaimsUntil:
+		return false
+	case e.isBeforeRelease7() || !e.hasLapsed(r, e.now):
+		return true
+	case e.hasLapsed(r, k.ClaimsUntil-e.skipWindow()) || p.Penalty.Gt(e.genesis.MaxPenalty):
+		return false
+	}
+	cost := e.costOf(k)
+	budget := e.genesis.ChainBudget(new(uint256.Int).Add(&e.Ledger.Escrow, cost))
+	budget.Mul(&budget, uint256.NewInt(uint64(len(e.Chains))))
+	return e.missed(p) == 0 || !new(uint256.Int).Add(cost, &p.Penalty).Gt(&budget)
+}
+
+// costOf returns the sum of the penalties of a skip's claimed promises that are due and broken.
+func (e *evidence) costOf(k *skip) *uint256.Int {
+	if e.skipCosts[k] == nil {
+		if e.skipCosts == nil {
+			e.skipCosts = map[*skip]*uint256.Int{}
+		}
+		e.skipCosts[k] = new(uint256.Int)
+		for _, t := range e.Tracked {
+			e.addSkipCost(k, t)
+		}
+	}
+	return e.skipCosts[k]
+}
+
+// countSkipCost keeps the results of costOf true after a claim, so that each claim need not pass over all earlier ones.
+func (e *evidence) countSkipCost(t *trackedPromise) {
+	if k := e.skipOf(&t.Promise); e.skipCosts[k] != nil {
+		e.addSkipCost(k, t)
+	}
+}
+
+func (e *evidence) addSkipCost(k *skip, t *trackedPromise) {
+	p := &t.Promise
+	if t.Issuer != thisNetwork || !k.Numbers.Has(p.Sequence) {
+		return
+	}
+	if t.Verdict.Missed != 0 || (t.Verdict.JudgedAt == 0 && e.due(p.Deadline, p.Legs) && e.missed(p) != 0) {
+		e.skipCosts[k].Add(e.skipCosts[k], &t.Verdict.Penalty)
+	}
 }

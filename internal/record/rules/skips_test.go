@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func TestAReceiptThatAnOverrideHasLostIsJudgedRightlyLongAfterItsDeadline(t *testing.T) {
@@ -77,4 +79,52 @@ func TestAReceiptWhoseNumberTheRecordHasNotReachedDoesNotLapse(t *testing.T) {
 		g.EndBlock(g.ClaimOf(kept), g.ClaimOf(broken))
 	}
 	wantPaid(t, g, 2)
+}
+
+// stolenKeyGame retires the standby's key as stolen in block 1. The key lapses with block 12, and an override comes in a given block.
+func stolenKeyGame(t *testing.T, release genesis.Release, overrideAt uint64) (g *rulestest.Game, claim func(penalty uint64) *record.Action) {
+	config := rulestest.SmallGenesis()
+	config.Release, config.SettlementBlockMs, config.MaxPenalty = release, 60*60*1000, uint256.NewInt(2)
+	g = rulestest.NewGame(t, config, t.TempDir())
+	g.EndBlock(g.OperatorTxOf(record.RetireSigner, record.StolenSigner, rulestest.AddressOf(rulestest.StandbyKey)))
+	g.EndBlocksUntil(overrideAt - 1)
+	g.Body.First += 1000
+	g.EndBlocksUntil(30)
+	var sequence promise.Sequence
+	return g, func(penalty uint64) *record.Action {
+		p := g.Promise(penalty, 6, g.Leg(ferrow, 1, 0, 1))
+		sequence++
+		p.Sequence = sequence
+		return &record.Action{Claim: g.Receipt(p, rulestest.StandbyKey)}
+	}
+}
+
+// Guarantees: G37, G39.
+func TestAnOverrideRevivesNoKeyThatHadLapsed(t *testing.T) {
+	for release, paidIfWritten := range map[genesis.Release]uint64{genesis.Release6: 1, genesis.Release7: 0} {
+		g, claim := stolenKeyGame(t, release, 25)
+		wantCheck(g, claim(1), false, refusal.ClaimExpired)
+		g.EndBlock(claim(1))
+		wantPaid(t, g, paidIfWritten)
+	}
+}
+
+// Guarantees: G1, G39.
+func TestAKeyThatLapsesAfterAnOverrideGetsNoMoreThanTheChainsBudgets(t *testing.T) {
+	g, claim := stolenKeyGame(t, genesis.Release7, 5)
+	g.EndBlock(claim(3), claim(1000), claim(2))
+	wantPaid(t, g, 2)
+	for range 2 {
+		var claims []*record.Action
+		for range 150 {
+			claims = append(claims, claim(2))
+		}
+		restart(t, g)
+		g.EndBlock(claims...)
+	}
+	const budgets = 2 * 100 * 2 // Each chain has a hundred of the largest penalties.
+	wantPaid(t, g, budgets)
+	ofAnActiveKey := claim(7).Claim.Promise
+	g.EndBlock(g.ClaimOf(&ofAnActiveKey))
+	wantPaid(t, g, budgets+7)
 }

@@ -321,6 +321,10 @@ func (s *State) SettlementStatus() *protocol.SettlementStatus {
 	if status.Release >= genesis.Release4 {
 		status.Deposits = s.Transit.AwaitedHashes()
 	}
+	if s.Outages != nil {
+		status.Unheard = max(s.Height-s.Outages.Heard, 1)
+	}
+	sureties := s.suretiesOnSale()
 	for i := range s.Chains {
 		header := &s.Chains[i].Final.Header
 		status.Chains = append(
@@ -336,9 +340,7 @@ func (s *State) SettlementStatus() *protocol.SettlementStatus {
 		if s.Transit != nil {
 			status.Chains[i].Due = s.Transit.Due(s.genesis, i, s.Height)
 			status.Chains[i].Arriving = s.Transit.Chains[i].Arriving()
-			if pledged := s.Transit.Chains[i].Surety; pledged != nil {
-				status.Chains[i].Surety = pledged.Amount.Clone()
-			}
+			status.Chains[i].Surety = sureties[i]
 		}
 	}
 	status.Signers = s.signersFor(active)

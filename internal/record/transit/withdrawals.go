@@ -89,7 +89,11 @@ func (ws *Withdrawals) Add(w Withdrawal) {
 // Withdrawable returns the most that a chain's withdrawals can bring to the ledger, be that now or under a later cap.
 func (t *Transit) Withdrawable(g *genesis.Genesis, chain int) uint256.Int {
 	c := t.Chains[chain]
-	return excess(excess(t.Unreturned(g, chain), c.Book.Withdrawals.WaitingSum()), c.Stray)
+	available := excess(t.Unreturned(g, chain), c.Book.Withdrawals.WaitingSum())
+	if g.Chains[chain].HasBroughtState() { // Its stray ether may be its own, which was never in the supply.
+		return available
+	}
+	return excess(available, c.Stray)
 }
 
 // Allowance returns how much more a chain's cap lets it give up.

@@ -47,6 +47,9 @@ func (s *Store) VerdictThrough(
 	if verdict != nil && (isForgotten || p == nil || p.Hash() != hash || s.isPlain(p, recordedAt, verdict.JudgedAt)) {
 		return verdict, nil
 	}
+	if p == nil { // The state forgets no promise before the statements have passed its number.
+		recordedAt = s.blocks.SkippedAt(sequence)
+	}
 	if err := cmp.Or(err, s.blocks.CheckForgotten(recordedAt)); err != nil {
 		return nil, err
 	}

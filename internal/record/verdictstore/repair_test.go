@@ -329,3 +329,15 @@ func TestABlockOfTheRecordIsCalledLostOnlyWhileEveryMemberDeniesIt(t *testing.T)
 		}
 	}
 }
+
+// Guarantees: G1.
+func TestAnOldHoleHidesNoPromiseThatALaterOverrideHasLost(t *testing.T) {
+	t.Parallel()
+	g := rulestest.PlayedGame(t, 60)
+	lost := g.Promise(1, g.Height+3, g.Leg(rulestest.Ferrow, 999, 0, 1))
+	g.Body.First += 1000
+	g.EndBlock()
+	if verdict, err := damagedStore(t, g, 99, 8).Verdict(g.State, lost.Sequence, lost.Hash()); verdict != nil || err != nil {
+		t.Errorf("the promise has the verdict %+v, and the error %v; want it unknown", verdict, err)
+	}
+}

@@ -110,15 +110,13 @@ type Head struct {
 	Published  time.Time
 	// UnaccountedWei is that of rules.State.
 	UnaccountedWei *big.Int
-	// Presumed is that of rules.State, which only appends to it.
-	Presumed []record.PresumedPayment
 	// EtherAtCap is that of rules.State.
 	EtherAtCap map[string]float64
 }
 
 func headOf(s *rules.State) *Head {
 	return &Head{s.SettlementStatus(), s.Rules(), s.Hash, s.Digest, s.Tally, s.Ledger.Totals, make(chan struct{}), time.Now(),
-		s.UnaccountedWei(), s.Presumed, s.EtherAtCap()}
+		s.UnaccountedWei(), s.EtherAtCap()}
 }
 
 // Open opens the Store of the named node in dir. After damage the Store may be Repairing, with its Head at the genesis.

@@ -43,11 +43,13 @@ type Book struct {
 	// batches are in sequence order, from the oldest one that may hold a reserved penalty.
 	batches  []*Batch
 	openLegs legCounts
-	broken   brokenRequests
-	early    earlyPromises
-	origins  origins
-	admitted admittedOrigins
-	waiting  waitingRoom
+	// joinedBundles are the bundles without a verdict that have a leg on a chain with its own ether. No decision reads them.
+	joinedBundles []promise.Promise
+	broken        brokenRequests
+	early         earlyPromises
+	origins       origins
+	admitted      admittedOrigins
+	waiting       waitingRoom
 	// archive keeps the promises of the last retryWindowMs, open or not, so that a repeated request gets the same
 	// promise.
 	archive *Archive
@@ -212,6 +214,7 @@ func (b *Book) applySettlementStatus(status *SettlementStatus) {
 	b.Deposits = status.Deposits
 	b.limits = newBudgetLimits(b.genesis, &b.Escrow)
 	b.collateral.forgetBeneficiaries(&b.limits)
+	b.joinedBundles = slices.DeleteFunc(b.joinedBundles, func(p promise.Promise) bool { return b.isJudgedIn(status, &p) })
 	for i, c := range b.chains[:min(len(b.chains), len(status.Chains))] {
 		if c.Dropped {
 			continue
@@ -416,6 +419,7 @@ func (b *Book) admit(r *protocol.Request, id *common.Hash, first txRef, batch *B
 		batch.noteUnsalted()
 	}
 	batch.add(p)
+	b.noteJoinedBundle(p)
 	if b.Rules >= Rules10 && b.timeMs < r.NearItsEndMs(b.genesis) {
 		b.early.add(p.Sequence, b.batches[0].First)
 	}

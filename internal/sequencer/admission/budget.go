@@ -4,6 +4,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/penalty"
 )
 
 // Each chain has a budget for penalties. The budget bounds what one incident, such as a crash or a halt that makes the
@@ -34,6 +35,7 @@ const (
 // budgetLimits are the bounds on all penalties, and the parts of a chain's budget. They follow from the genesis and
 // the escrow.
 type budgetLimits struct {
+	rates       penalty.Rates
 	escrow      uint256.Int
 	beneficiary uint256.Int // the limit on one beneficiary's open penalties
 
@@ -45,7 +47,7 @@ type budgetLimits struct {
 }
 
 func newBudgetLimits(g *genesis.Genesis, escrow *uint256.Int) (l budgetLimits) {
-	l.escrow = *escrow
+	l.rates, l.escrow = penalty.RatesOf(g), *escrow
 	l.beneficiary.Mul(escrow, uint256.NewInt(g.BeneficiaryExposureBps))
 	l.beneficiary.Div(&l.beneficiary, uint256.NewInt(basisPoints))
 	budget := g.ChainBudget(escrow)
@@ -160,16 +162,5 @@ func minus(a uint256.Int, b *uint256.Int) (difference uint256.Int) {
 	return difference
 }
 
-func least(a, b uint256.Int) uint256.Int {
-	if b.Lt(&a) {
-		return b
-	}
-	return a
-}
-
-func most(a, b uint256.Int) uint256.Int {
-	if b.Gt(&a) {
-		return b
-	}
-	return a
-}
+func least(a, b uint256.Int) uint256.Int { return penalty.Least(a, b) }
+func most(a, b uint256.Int) uint256.Int  { return penalty.Most(a, b) }

@@ -60,15 +60,8 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 			}
 		}
 	}
-	p.Penalty.Mul(&p.Penalty, uint256.NewInt(g.PenaltyMultiple))
-	if p.Penalty.Gt(g.MaxPenalty) {
-		p.Penalty = *g.MaxPenalty
-	}
-	if p.Penalty.Lt(&r.MinPenalty) {
+	if p.Penalty = b.limits.rates.Full(p.Penalty, new(r.PenaltyTerms())); p.Penalty.Lt(&r.MinPenalty) {
 		return Decision{Refusal: refusal.PenaltyTooLow, Amount: p.Penalty.Clone()}
-	}
-	if !r.Penalty.IsZero() {
-		p.Penalty = least(p.Penalty, most(r.Penalty, r.MinPenalty))
 	}
 	for i := range r.Txs {
 		planned := &b.plan.legs[i]
@@ -121,19 +114,17 @@ func (b *Book) lowerPenalty(r *protocol.Request) {
 	g, p := b.genesis, &b.plan.promise
 	large := b.backedPenalty(p)
 	ordinary := least(large, *g.LargePenalty)
-	var floor uint256.Int
+	var baseFees uint256.Int
 	for i := range r.Txs {
-		index := b.plan.legs[i].chain
-		left := b.chains[index].Budget.available(&b.limits, b.chains[index].window.Healthy)
+		c := b.chains[b.plan.legs[i].chain]
+		left := c.Budget.available(&b.limits, c.window.Healthy)
 		large, ordinary = least(large, left.Large), least(ordinary, left.Ordinary)
-		fee := uint256.NewInt(r.Txs[i].PaidGas(&g.Chains[index]))
-		floor.Add(&floor, fee.Mul(fee, uint256.NewInt(g.Chains[index].BaseFee)))
+		baseFees.Add(&baseFees, new(r.Txs[i].BaseFee(c.Chain)))
 	}
-	floor.Mul(&floor, uint256.NewInt(g.PenaltyMultiple))
-	if b.Rules >= Rules8 && isDeposit(r) {
-		floor.Clear()
+	if b.isDeposit(r) {
+		baseFees.Clear()
 	}
-	floor = most(r.MinPenalty, least(floor, least(p.Penalty, *g.LargePenalty)))
+	floor := least(b.limits.rates.Floor(baseFees, new(r.PenaltyTerms())), p.Penalty)
 	if large.Gt(g.LargePenalty) {
 		p.Penalty = most(large, floor)
 	} else {

@@ -52,10 +52,14 @@ func (c *chain) arrivingPayouts(address *common.Address) (_ uint256.Int, isPaid 
 	return sum, isPaid
 }
 
-// isDeposit reports whether a request only pays the deposit vault. Its penalty may be lowered to nothing, or else an escrow
+// isDeposit reports whether a request only pays a deposit into the vault. Its penalty may be lowered to nothing, or else an escrow
 // that has run dry could never be filled again. A bound leg keeps the floor, below which the record would pay it as a split.
-func isDeposit(r *protocol.Request) bool {
-	return len(r.Txs) == 1 && r.Txs[0].To == payments.DepositVault && !r.Txs[0].IsBound()
+// Before Rules12, a user's withdrawal counts too.
+func (b *Book) isDeposit(r *protocol.Request) bool {
+	if b.Rules < Rules8 || len(r.Txs) != 1 || r.Txs[0].To != payments.DepositVault || r.Txs[0].IsBound() {
+		return false
+	}
+	return b.Rules < Rules12 || !b.isWithdrawal(b.chainOf(r, 0), &r.Txs[0])
 }
 
 // wouldDestroyEther reports whether a transaction pays an address from which nobody would ever get the ether back.
@@ -85,8 +89,8 @@ func (c *chain) importIfCreditsAreLost(status *ChainFinality) {
 }
 
 // StatusForLog returns what an entry is to hold of settlement's status. It leaves out the credits of a block that has more
-// of them than its promised gas can cause, so a chain that lies cannot fill the log of all chains. The book must have
-// decided every entry whose legs were delivered.
+// of them than its promised gas can cause, so a chain that lies cannot fill the log of all chains. It lowers the sureties
+// as withholdSureties says. The book must have decided every entry whose legs were delivered.
 func (b *Book) StatusForLog(m *protocol.SettlementStatus) *SettlementStatus {
 	status := NewSettlementStatus(m)
 	for i, c := range b.chains[:min(len(b.chains), len(status.Chains))] {
@@ -99,6 +103,7 @@ func (b *Book) StatusForLog(m *protocol.SettlementStatus) *SettlementStatus {
 		}
 		status.Chains[i].Inclusions = inclusions
 	}
+	b.withholdSureties(status)
 	return status
 }
 

@@ -5,6 +5,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/penalty"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -74,11 +75,8 @@ func (b *Book) maxPenalty(chain int, healthy bool) uint256.Int {
 // Exhausted reports whether too little is left of the escrow, or of a chain's budget, to back even a plain transfer at
 // the base fee.
 func (b *Book) Exhausted(chain int) bool {
-	g := b.genesis
-	penalty := uint256.NewInt(params.TxGas)
-	penalty.Mul(penalty, uint256.NewInt(g.Chains[chain].BaseFee))
-	penalty.Mul(penalty, uint256.NewInt(g.PenaltyMultiple))
-	cheapest, available := least(*penalty, *g.MaxPenalty), b.maxPenalty(chain, true)
+	cheapest := b.limits.rates.Bought(penalty.Fee(params.TxGas, uint256.Int{b.genesis.Chains[chain].BaseFee}))
+	available := b.maxPenalty(chain, true)
 	return available.Lt(&cheapest)
 }
 

@@ -99,6 +99,7 @@ func (b *Book) restorePromises(in checkpoint.Records, head *savedHead) error {
 	}
 	b.broken.takeUnsaved()
 
+	var p promise.Promise
 	open := wire.Reader{Rest: head.Open}
 	for _, batch := range batches {
 		counts := open.Take(uint64(batch.Count()))
@@ -108,6 +109,8 @@ func (b *Book) restorePromises(in checkpoint.Records, head *savedHead) error {
 			if openLegs != released {
 				beneficiary, penalty := batch.reservation(i)
 				b.collateral.reserve(&beneficiary, &penalty)
+				batch.Promise(i, &p)
+				b.noteJoinedBundle(&p)
 			}
 		}
 	}

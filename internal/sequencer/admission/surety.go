@@ -102,3 +102,50 @@ func (s *surety) passBlock() {
 		s.clear()
 	}
 }
+
+// The surety of a chain with its own ether also bears the misses of a bundle's other chains (penalty.Bearers), whereas the chain's
+// budget counts a penalty only until its own block is final. So the leader takes those penalties out of the surety that it
+// writes into the log. That is no rule of the book, and holds whichever release the other replicas run.
+
+// noteJoinedBundle adds a promise to Book.joinedBundles, if it belongs there.
+func (b *Book) noteJoinedBundle(p *promise.Promise) {
+	hasOwnEther := func(leg promise.Leg) bool { return b.chains[b.indexOf(leg.ChainID)].HasBroughtState() }
+	if len(p.Legs) > 1 && slices.ContainsFunc(p.Legs, hasOwnEther) {
+		kept := *p
+		kept.Legs = slices.Clone(p.Legs)
+		b.joinedBundles = append(b.joinedBundles, kept)
+	}
+}
+
+// isFinalIn reports whether a status shows a leg's block as final.
+func (b *Book) isFinalIn(status *SettlementStatus, leg promise.Leg) bool {
+	chain := b.indexOf(leg.ChainID)
+	return chain < len(status.Chains) && leg.BlockNumber <= status.Chains[chain].Final
+}
+
+// isJudgedIn reports whether the sureties of a status reflect a promise's verdict.
+func (b *Book) isJudgedIn(status *SettlementStatus, p *promise.Promise) bool {
+	isOpen := func(leg promise.Leg) bool { return !b.isFinalIn(status, leg) }
+	return p.Sequence <= status.Recorded && (p.Deadline <= status.Height || !slices.ContainsFunc(p.Legs, isOpen))
+}
+
+// withholdSureties lowers the sureties in a status by the penalties that they may yet bear, and that no budget counts any more.
+func (b *Book) withholdSureties(status *SettlementStatus) {
+	for i := range b.joinedBundles {
+		p := &b.joinedBundles[i]
+		if b.isJudgedIn(status, p) {
+			continue
+		}
+		var withheld ChainSet
+		for _, leg := range p.Legs {
+			chain := b.indexOf(leg.ChainID)
+			if withheld.Has(chain) || !b.chains[chain].HasBroughtState() || !b.isFinalIn(status, leg) {
+				continue
+			}
+			withheld.Add(chain)
+			if amount := &status.Chains[chain].Surety; *amount != nil {
+				*amount = new(minus(**amount, &p.Penalty))
+			}
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -44,4 +45,17 @@ func TestABlockTakesNoMoreWithdrawalsThanTheRecordCounts(t *testing.T) {
 	r.refused(refusal.AccountBusy, request(promise.WithdrawalData, 1, 200, 201))
 	promised(request(promise.WithdrawalData, 1, 200))
 	r.refused(refusal.AccountBusy, request(promise.WithdrawalData, 1, 201))
+}
+
+// Guarantees: G7.
+func TestAWithdrawalKeepsTheFloorOfItsPenalty(t *testing.T) {
+	r := newRig(t)
+	r.status.Chains[ferrow].Surety = uint256.NewInt(1)
+	r.sendStatus()
+	raw, _ := types.NewTx(&types.DynamicFeeTx{
+		ChainID: new(big.Int).SetUint64(r.genesis.Chains[ferrow].ChainID), To: &payments.DepositVault, Value: big.NewInt(1),
+		Data: []byte(promise.WithdrawalData), Gas: 30_000, GasFeeCap: big.NewInt(gwei),
+	}).MarshalBinary()
+	withdrawal := ethtx.Tx{Raw: raw, Hash: crypto.Keccak256Hash(raw), From: common.Address{1}}
+	r.refused(refusal.ExposureLimit, &protocol.Request{MaxBlocksAhead: 3, TakesLess: true, Txs: []ethtx.Tx{withdrawal}})
 }

@@ -97,6 +97,10 @@ func (w *WindowChooser) chooseWindow(now time.Time, chain int, commitMargin time
 	if (link.disconnected() && !isAway) || status.DelayMs > timing.Millis(tuning.LagLimit) || finalityLag > w.settlement.HalfGrace() {
 		return window, 0
 	}
+	mayBeExcused := w.settlement.Status().Chains[chain].Surety != nil && !g.Chains[chain].HasBroughtState()
+	if mayBeExcused && w.settlement.MayBeInOutage(now) {
+		return window, 0
+	}
 	if status.Stalled { // Users can see that, and could buy promises that are likely to break.
 		return window, 0
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/penalty"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
@@ -44,6 +45,10 @@ type View struct {
 	directStatusAt time.Time
 	// awaited is a promise that the book held at some settlement height. It shows how long statements wait.
 	awaited awaitedStatement
+
+	// silentUntil stands in for the status' Unheard, which a member of release 6 leaves out. It is the first block that is
+	// sure to have heard the sequencers since their last long silence.
+	silentUntil uint64
 
 	rollback  rollbackCheck
 	questions protocol.ProofQuestions
@@ -149,6 +154,9 @@ func (v *View) KeepStatus(now time.Time, status *protocol.SettlementStatus, aske
 		v.statusAt, hasNews = at, true
 	}
 	v.status, v.rollback = status, rollbackCheck{}
+	if status.Height >= v.book.Height()+penalty.LongestSilence(g) {
+		v.silentUntil = status.Height + 2 // The next block may end before the log has this status.
+	}
 	v.replica.RaiseWatermark(uint64(max(status.Accepted, status.Recorded)))
 	if !v.awaitsStatement() {
 		v.awaited = awaitedStatement{sequence: v.book.LastStatement(), since: status.Height}
@@ -211,6 +219,23 @@ func (v *View) IsStale(now time.Time) bool {
 		return true
 	}
 	return v.awaitsStatement() && v.status.Height > v.awaited.since+v.network.Genesis.GraceBlocks/2
+}
+
+// longestLateBlock is how late the news of a settlement block may be before the sequencers take themselves to be cut off. It is
+// less than a block usually takes, so they know of a cut before the record shows it to anybody.
+const longestLateBlock = 750 * time.Millisecond
+
+// MayBeInOutage reports whether the record may excuse a leg that is promised now, as one that the sequencers were not there to
+// deliver. Whoever runs its chain could see that coming, buy penalties, and drop the legs at the escrow's cost (G52).
+func (v *View) MayBeInOutage(now time.Time) bool {
+	g := v.network.Genesis
+	if now.Sub(v.statusAt) > time.Duration(g.SettlementBlockMs)*time.Millisecond+longestLateBlock {
+		return true
+	}
+	if v.status.Unheard == 0 {
+		return v.status.Height < v.silentUntil
+	}
+	return v.status.Unheard >= penalty.LongestSilence(g)
 }
 
 // BookCountsOnLostEscrow reports whether the book's own settlement status is stale, and the escrow has shrunk since, by

@@ -1,0 +1,44 @@
+package penalty
+
+import "github.com/keelhaul/keelhaul/internal/core/genesis"
+
+// A JudgedLeg is what decides whether the surety of a leg's chain repays a penalty.
+type JudgedLeg struct {
+	// IsMissed says that the leg was not kept, and IsExcused that the sequencers were not there to deliver it.
+	IsMissed, IsExcused bool
+	// HasOwnEther says that the leg's chain has brought ether of its own.
+	HasOwnEther bool
+}
+
+// Bearers returns the indexes of the legs whose chains' sureties repay a promise's penalty. Each repays what those before it
+// could not, and the operator bears the rest. A kept promise has none. Ether that a chain has brought may have cost nothing,
+// so that chain's surety is a bearer whoever is to blame.
+func Bearers(legs []JudgedLeg) (bearers []int) {
+	isBroken := false
+	for i, leg := range legs {
+		isBroken = isBroken || leg.IsMissed
+		if leg.IsMissed && !leg.IsExcused {
+			bearers = append(bearers, i)
+		}
+	}
+	for i, leg := range legs {
+		if isBroken && leg.HasOwnEther {
+			bearers = append(bearers, i)
+		}
+	}
+	return bearers
+}
+
+// These are part of the record's rules.
+const (
+	// longestFailoverMs is that of G17.
+	longestFailoverMs = 3000
+	// leastSilentBlocks allows for the time that a block takes to reach the sequencers' log, and their answer the next block.
+	leastSilentBlocks = 3
+)
+
+// LongestSilence returns by how many blocks settlement may be ahead of the last one that the sequencers are known to have seen.
+// A longer silence is an outage, whose legs are excused.
+func LongestSilence(g *genesis.Genesis) uint64 {
+	return max(leastSilentBlocks, uint64((longestFailoverMs+g.SettlementBlockMs-1)/g.SettlementBlockMs))
+}

@@ -1,0 +1,52 @@
+package sequencer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
+)
+
+// Guarantees: G52.
+func TestAChainWithASuretySellsNothingThatAnOutageWouldExcuse(t *testing.T) {
+	r := newRig(t)
+	// hear gives the leader the status of a later block, and lets some time pass.
+	hear := func(blocks, unheard uint64, surety *uint256.Int, then time.Duration) {
+		status := *r.settlement.Status()
+		status.Height, status.Unheard, status.AskedMs = status.Height+blocks, unheard, uint64(r.now.UnixMilli())
+		status.Chains = make([]protocol.ChainFinality, len(status.Chains))
+		status.Chains[0].Surety = surety
+		r.Receive(r.now, "settlement", &status)
+		for range then / timing.HeartbeatInterval {
+			r.run(timing.HeartbeatInterval)
+			r.answerPings()
+		}
+	}
+	wantOpen := func(when string, want bool) {
+		t.Helper()
+		if isOpen := r.window(0).First > 0; isOpen != want {
+			t.Errorf("%s, the chain is open: %t", when, isOpen)
+		}
+	}
+	const soon = 100 * time.Millisecond
+	surety := uint256.NewInt(1e18)
+	hear(1, 1, nil, 3*time.Second)
+	wantOpen("in a cut, without a surety", true)
+	hear(1, 1, surety, 1500*time.Millisecond)
+	wantOpen("while a block is a little late", true)
+	hear(1, 1, surety, 2*time.Second)
+	wantOpen("in a cut that the record is about to show", false)
+	hear(6, 7, surety, soon)
+	wantOpen("before a block has ended the outage", false)
+	hear(1, 1, surety, soon)
+	wantOpen("after that block", true)
+
+	hear(6, 0, surety, soon)
+	hear(1, 0, surety, soon)
+	wantOpen("just after a silence, beside members of release 6", false)
+	hear(1, 0, surety, soon)
+	wantOpen("two blocks after it", true)
+}
