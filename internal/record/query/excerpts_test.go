@@ -5,9 +5,9 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/record/verdictstore/storetest"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore/storetest"
 )
 
 // refusingKeepers all answer with errors.
