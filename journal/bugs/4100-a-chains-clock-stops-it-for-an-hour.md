@@ -7,6 +7,7 @@
   went on promising the blocks that the chain now meant to seal an hour later. A smaller step left no gap, but closed blocks for good as fast as they became final.
 - **Fix:** [The chain's time](../chains-clock.md) follows a step only as far as the other roles have gone. A gap needs settlement's time. While the record lacks a chain's gap, the chain
   gets no promises, is not ready, and says why. That also makes a chain safe that has such a gap on its disk; it serves again when the gap has passed.
+  The first version made up for the slots of a real stop while settlement's time was still old, and a seed then lacked its gap. The chain now waits for that word.
 - **Cost:** After a suspension, a chain waits for the next settlement block before it moves its time. After a long stop, it opens only once it has fetched the list with its gap.
 - **Test:** `TestAStepOfAChainsClockDisturbsNobody` and `TestServiceIsNormalSoonAfterAHostsClockWasFarWrong` play steps of up to a year on whole nodes.
   `TestAChainFollowsAStepOfItsClockOnlyAsFarAsTheOtherRolesDo`, `TestAGapNeedsSettlementsWord`, `TestAChainGetsNoPromisesWhileTheRecordLacksItsGap`.

@@ -101,6 +101,20 @@ func TestAGapNeedsSettlementsWord(t *testing.T) {
 	}
 }
 
+func TestAfterALongStopAChainAwaitsSettlementsWordBeforeItMakesUpForTheSlots(t *testing.T) {
+	r := newClockRig(t)
+	r.step(time.Hour)
+	stopped := all(time.Hour)
+	stopped.settlement = 0
+	r.listen(stopped)
+	if due, lastUsed := r.lastToSeal(r.Now), r.lastUsedBlock(); due != lastUsed {
+		t.Errorf("the chain would seal up to block %d, though a gap can begin after block %d", due, lastUsed)
+	}
+	if r.listen(all(time.Hour)); len(r.state.Rules().Gaps) != 1 {
+		t.Errorf("the chain has left the gaps %v", r.state.Rules().Gaps)
+	}
+}
+
 // Guarantees: G26.
 func TestAChainGetsNoPromisesWhileTheRecordLacksItsGap(t *testing.T) {
 	r := newClockRig(t)

@@ -38,7 +38,11 @@ func (c *Chain) lastToSeal(now time.Time) promise.BlockNumber {
 	lastUsed := c.lastUsedBlock()
 	limit := lastUsed + promise.BlockNumber(maxBacklogMs/g.Slot(s.chain)) + 1
 	from := max(lastUsed, s.closed) + 1
-	overdueMs := c.clock.msBySettlementsWord(now) - g.SealMs(s.chain, from) // The record adopts no longer gap.
+	// The record adopts no gap beyond its own time. After a stop, that is old until settlement has made a block.
+	overdueMs := c.clock.msBySettlementsWord(now) - g.SealMs(s.chain, from)
+	if overdueMs <= maxBacklogMs && nowMs-g.SealMs(s.chain, from) > maxBacklogMs {
+		return min(from-1, limit)
+	}
 	// The sequencers may see the block before the gap become final first, and then close this much of what follows it.
 	closableMs := int64(protocol.LastPromisable(g, s.chain, from)-from) * g.Slot(s.chain)
 	lengthMs := (overdueMs - closableMs) / genesis.GapUnitMs * genesis.GapUnitMs

@@ -27,7 +27,7 @@ const (
 	unfitMembersRemain    = 1302
 	readsStayDown         = 1384
 	chainsClockSteps      = 4100
-	hostsClockSteps       = 4300
+	hostsClockSteps       = 323
 )
 
 // pinned has a script for each bug that seeds have shown. Its faults are fixed, so no change of code reshuffles them.
