@@ -68,4 +68,5 @@ A later run of the same cuts, on 18 cores and a shared disk, had service back af
 
 - Until `finish-upgrade` nobody is intact, and the gateways no longer vouch. So restarted sequencers then wait for a dead chain.
 - If half of the chains are dead, even for long, a restart needs a waiver. A chain that had halted 25 s before used to be left out.
-- Once all sequencers have restarted and pruned their logs, a returning chain's voucher can no longer be compared with them.
+- Once all sequencers had restarted and pruned their logs, a returning chain's voucher could no longer be compared with them
+  ([bug 4300](bugs/4300-a-late-witness-is-not-compared.md), since fixed).

@@ -187,10 +187,8 @@ func (r *Replica) checkOwnAnchor(envelope *protocol.Raft) {
 // Contradicts reports whether an entry that some node knows to be committed is of another history than this replica's.
 func (r *Replica) Contradicts(known protocol.Basis) bool {
 	return known.Index > 0 && voting.Contradicts(known, protocol.Basis(r.applied), func(index uint64) uint64 {
-		if term := r.store.EntryID(index).Term; term > 0 {
-			return term
-		}
-		return min(known.Term, r.store.FirstKnownTerm()) // The entry is older than any that this process has had.
+		least, greatest := r.store.TermsOf(index)
+		return max(least, min(known.Term, greatest))
 	})
 }
 

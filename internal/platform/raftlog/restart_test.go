@@ -503,6 +503,45 @@ func TestAReplicaThatReturnsAndKnowsAnotherHistoryObjects(t *testing.T) {
 	}
 }
 
+// Guarantees: G35.
+func TestAnEntryOfAnotherHistoryIsNoticedAfterAllHaveRestartedAndPrunedTheirLogs(t *testing.T) {
+	s, _, _, _ := servingSite(t)
+	restartAndPrune := func() {
+		s.cutPower(s.machines...)
+		s.start(s.machines...)
+		for began := len(s.committed); len(s.committed) < began+500; {
+			s.mustServe(s.machines...)
+		}
+	}
+	s.run(time.Second, nil)
+	for range 3 {
+		restartAndPrune()
+	}
+	s.cutPower(s.machines...)
+	s.start(s.machines...)
+	s.mustServe(s.machines...)
+
+	pruned := 0
+	for i, term := range s.committed {
+		own := protocol.Basis{Index: uint64(i + 1), Term: term}
+		isContradicted := func(known protocol.Basis) bool {
+			return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.Contradicts(known) })
+		}
+		if isContradicted(own) {
+			t.Fatalf("%v is taken for another history", own)
+		}
+		if beginsTerm := i > 0 && s.committed[i-1] != term; beginsTerm {
+			pruned += countIf(s.leader().store.EntryID(own.Index).Term == 0)
+			if lost := (protocol.Basis{Index: own.Index, Term: s.committed[i-1]}); !isContradicted(lost) {
+				t.Errorf("no replica notices %v, where the log had %v", lost, own)
+			}
+		}
+	}
+	if pruned < 3 {
+		t.Errorf("only %d terms began in a part of the log that is pruned", pruned)
+	}
+}
+
 // It may have forgotten a vote in a later term, so only a barrier makes its acknowledgements count.
 //
 // Guarantees: G23.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,7 @@ import (
 //	hardstate          the term and the vote
 //	log/               the entries; each log record is a term of 8 bytes, and the entry's data
 //	state-N/           the checkpoints, as package checkpoint keeps them: heads/, copies/, and a log for each stream
+//	state-N/terms      where the terms began, for as far back as the replica has had them; see terms.go
 //	state-N/adopted    an empty file that marks state-N as the replica's own
 //
 // A checkpoint that is fetched from a peer goes to the next N. That directory counts only once it has the file
@@ -82,6 +84,8 @@ type stateDir struct {
 	logs   []*disk.Log
 	// isDraft is set while a peer's checkpoint is being received into it.
 	isDraft atomic.Bool
+	// termStarts is the content of termsFile. Only Save changes it.
+	termStarts []EntryID
 	*checkpoint.Store
 }
 
@@ -130,8 +134,12 @@ func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stor
 		return nil, stored, err
 	}
 	f.own.Store(own)
+	if err := f.loadTermStarts(own); err != nil {
+		return nil, stored, err
+	}
 
 	stored = Stored{Checkpoint: own.Reader().At, First: f.log.First(), Next: f.log.Next(), Read: f.Read}
+	stored.TermStarts = slices.Clone(own.termStarts)
 	if lacksCheckpoint := stored.First > stored.Checkpoint.Index+1; lacksCheckpoint && options.OnLoss != nil {
 		if err := options.OnLoss(); err != nil {
 			return nil, stored, err
@@ -379,7 +387,11 @@ func (f *Files) Save(at EntryID, save checkpoint.Saver, keepMore bool) (logFirst
 		keptBytes = max(2*keptBytes, minCatchUpLogBytes)
 	}
 	logFirst = f.firstToKeep(at, keptBytes)
-	if err := f.own.Load().Save(at, logFirst, save); err != nil {
+	own := f.own.Load()
+	if err := f.saveTermStarts(own, at); err != nil {
+		return 0, err
+	}
+	if err := own.Save(at, logFirst, save); err != nil {
 		return 0, err
 	}
 	// A transfer of an earlier checkpoint may need entries that the new checkpoint has not copied, so the log keeps

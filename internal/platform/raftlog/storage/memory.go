@@ -29,12 +29,14 @@ type Memory struct {
 	// terms holds the first known entry of each term. It reaches back to before both first and diskFirst, because a
 	// message with entries must name the term of the entry that precedes them.
 	terms []EntryID
+	// earlierTerms is Stored.TermStarts. Unlike terms, it may leave terms out.
+	earlierTerms []EntryID
 }
 
 // Load loads the entries that follow the stored checkpoint. continues reports whether the stored log continues
 // that checkpoint. If the log does not, the store leaves out all of its entries.
 func Load(founders []string, stored Stored) (s *Memory, continues bool, err error) {
-	s = &Memory{Members: new(pb.ConfState), HardState: stored.HardState}
+	s = &Memory{Members: new(pb.ConfState), HardState: stored.HardState, earlierTerms: stored.TermStarts}
 	s.lists = []*protocol.ReplicaList{{Voters: founders}}
 	s.ReplaceListsThrough(stored.Checkpoint.Index, stored.List)
 	for id := range uint64(len(founders)) {
@@ -92,8 +94,19 @@ func (s *Memory) EntryID(index uint64) EntryID {
 	return EntryID{Index: index, Term: s.terms[after-1].Term}
 }
 
-// FirstKnownTerm returns the earliest term that EntryID knows. No entry before those has a later one.
-func (s *Memory) FirstKnownTerm() uint64 { return s.terms[0].Term }
+// TermsOf returns the least and the greatest term that a committed entry can have. They differ only if it has been pruned.
+func (s *Memory) TermsOf(index uint64) (least, greatest uint64) {
+	if term := s.EntryID(index).Term; term > 0 {
+		return term, term
+	}
+	greatest = s.terms[0].Term
+	for _, start := range s.earlierTerms {
+		if start.Index <= index {
+			least = start.Term
+		}
+	}
+	return least, greatest
+}
 
 // Holds reports whether the log has the entry with that index and term, and therefore the same history before it.
 func (s *Memory) Holds(p EntryID) bool { return p.Term > 0 && s.EntryID(p.Index) == p }

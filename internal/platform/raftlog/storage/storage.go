@@ -25,6 +25,8 @@ type Stored struct {
 	Checkpoint  EntryID
 	List        *protocol.ReplicaList // List is the checkpoint's list of replicas, or nil if it has none.
 	First, Next uint64                // First and Next bound the log: it holds the entries First to Next-1.
+	// TermStarts has, in order, the first entry that the replica has had of each term up to the checkpoint.
+	TermStarts []EntryID
 	// Read returns one of the log's entries. Load calls Read, and does not keep it.
 	Read func(index uint64) (*pb.Entry, error)
 	// Anchor is nil if the replica keeps none. Otherwise its Redo has been carried out.
