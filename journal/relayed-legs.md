@@ -27,7 +27,7 @@ None but the last was built.
 
 - The sequencer signs its answer with the key of its certificate, together with the question and its random number. The chain believes only
   a sequencer's signature. So a hostile relay can withhold legs, and the chain asks the next, at most 3 s later.
-- A sequencer gives only the legs of blocks that are due. A member would have seen those in the block by then.
+- A member can read only the legs of blocks that are due. Since [bug 4016](bugs/4016-surety-pays-for-undelivered-legs.md), a chain asks at the start of a cut, and gets all its legs encrypted.
 - The answer says which blocks are closed. So the chain goes on sealing, about a second late, and its payouts go on.
 - The way back is not relayed. The chain gets no new promise, and a client that waits for the delivery hears of it once the block is final.
 
@@ -37,7 +37,6 @@ promise breaks. The same holds on real processes. Both tests fail without the re
 ## What it does not cure
 
 - Sequencers that withhold a leg from the relays too. The surety's payer still trusts the operator for that.
-- Sequencers that die for the grace period, after the cut and before the block is a second overdue. The outage spares the surety only the legs of its last second.
 
 ## What went wrong
 

@@ -12,10 +12,25 @@ import (
 	"github.com/keelhaul/keelhaul/internal/rollup/legrelay"
 )
 
-// relayPatience is how long a node waits for the sequencers themselves, after a block was due and after its last leg.
-const relayPatience = time.Second
+const (
+	// relayPatience is how long a node waits for the sequencers themselves, after a block was due and after its last leg.
+	relayPatience = time.Second
+	// A node also asks while all sequencers have been silent for between cutAfter and cutUntil. They give their last promises for a
+	// chain about when the first has passed, and the record takes those legs as delivered a second later (G52).
+	cutAfter, cutUntil = 300 * time.Millisecond, 2 * time.Second
+)
 
-// askRelays fetches legs through the other nodes in turn while a block is overdue and no sequencer brings any, until ctx ends.
+// isNewlyCut reports whether the node has just lost sight of all sequencers.
+func (p *process) isNewlyCut(ctx context.Context) bool {
+	var silence time.Duration
+	if p.node.Call(ctx, func() { silence = time.Since(p.PingedAt()) }) != nil {
+		return false
+	}
+	return cutAfter <= silence && silence <= cutUntil
+}
+
+// askRelays fetches legs through the other nodes in turn, until ctx ends. It does so at the start of a cut, and while a block is
+// overdue and no sequencer brings any.
 func (p *process) askRelays(ctx context.Context, identity *config.Identity) {
 	ticker := time.NewTicker(legrelay.Interval)
 	defer ticker.Stop()
@@ -30,7 +45,7 @@ func (p *process) askRelays(ctx context.Context, identity *config.Identity) {
 			legs, quietSince = taken, now
 		}
 		isOverdue := progress.Cursor.Block <= progress.Genesis.BlockAt(progress.Index, now.Add(-progress.ClockError-relayPatience).UnixMilli())
-		if !isOverdue || now.Sub(quietSince) < relayPatience {
+		if isWaiting := isOverdue && now.Sub(quietSince) >= relayPatience; !isWaiting && !p.isNewlyCut(ctx) {
 			continue
 		}
 		topology := p.network.CurrentTopology()

@@ -82,7 +82,8 @@ func (c *Chain) isOutdated(number promise.BlockNumber) bool {
 		wanted.GasUsed = b.reservedGas()
 		wanted.SetParameters(s.parameters())
 	}
-	return wanted.GasLimit != b.Header.GasLimit || wanted.FeeRecipient != b.Header.FeeRecipient
+	paysFormerOperator := b.Header.Payments != "" && payments.Decode(b.Header.Payments).Operator != s.laterOperatorIn(number)
+	return wanted.GasLimit != b.Header.GasLimit || wanted.FeeRecipient != b.Header.FeeRecipient || paysFormerOperator
 }
 
 // reservedGas returns the sum of the gas limits of an EVM block's legs.

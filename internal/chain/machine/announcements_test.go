@@ -94,3 +94,15 @@ func TestAnEVMBlockWithLegsIsNotPostedWithAFormerGasLimit(t *testing.T) {
 	r.state.latestRules, _ = r.Genesis.SetChain(0, r.Genesis.Chains[0].GasLimit/2, Alice.Address, 1)
 	Want(t, "whether block 2 is outdated", r.isOutdated(2), true)
 }
+
+// Guarantees: G51.
+func TestAnEVMBlockIsNotPostedWithTheFeesOfAFormerOperator(t *testing.T) {
+	r := newAnnouncedEVMRig(t)
+	r.Legs(2, 0, Alice.Pay(0))
+	r.deliver("a", &protocol.Ping{Closed: 2})
+	r.Run(2 * Slot)
+	for fromMs, isOutdated := range map[int64]bool{r.Genesis.SealMs(0, 1): true, r.Genesis.SealMs(0, 3): false} {
+		r.state.latestRules = r.Genesis.SetOperator(genesis.OperatorChange{Address: Carol, FeesFromMs: fromMs})
+		Want(t, "whether block 2 is outdated", r.isOutdated(2), isOutdated)
+	}
+}

@@ -22,8 +22,12 @@ func (s *State) nextPayments(b *Block) genesis.EncodedPayments {
 	if !s.paysIn(b.Header.Number) {
 		return ""
 	}
-	operator := cmp.Or(s.latestRules, s.genesis).LaterOperatorAt(s.genesis.SealMs(s.chain, b.Header.Number))
-	return s.paymentsWith(b, s.booked(s.payoutsDueIn(b.Header.Number)), operator)
+	return s.paymentsWith(b, s.booked(s.payoutsDueIn(b.Header.Number)), s.laterOperatorIn(b.Header.Number))
+}
+
+// laterOperatorIn returns the Operator that a block's payments must name.
+func (s *State) laterOperatorIn(number promise.BlockNumber) common.Address {
+	return cmp.Or(s.latestRules, s.genesis).LaterOperatorAt(s.genesis.SealMs(s.chain, number))
 }
 
 // paysIn reports whether the chain's payments have begun by an unsealed block.

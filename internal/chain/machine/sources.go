@@ -41,6 +41,7 @@ type legSources struct {
 	emptyPulls     int       // the pulls since a source last delivered, or since the chain was last up to date
 	behindSince    time.Time // since when the chain has been behind without getting a leg; zero if it is not behind
 	replacedSlowAt time.Time // when a source was last replaced for being slow
+	pingedAt       time.Time // when the last Ping of any replica arrived
 	leader         string    // Legs.Leader of the last new legs
 }
 
@@ -133,7 +134,7 @@ func (c *Chain) isBehind() bool {
 
 // onPing notes a replica's progress, and queues the Ping for Flush to answer.
 func (c *Chain) onPing(now time.Time, r *replica, ping *protocol.Ping) {
-	r.lastPingAt = now
+	r.lastPingAt, c.sources.pingedAt = now, now
 	r.lastPing = *ping
 	if f := &c.finality; ping.SettlementHeight > f.height && f.behindSince.IsZero() {
 		f.behindSince = now
@@ -216,6 +217,9 @@ func (c *Chain) takeLegs(now time.Time, legs *VerifiedLegs) {
 	c.saving.isAwaited = c.saving.isAwaited || !legs.IsUnawaited
 	s.acceptLegs(legs, c.store, &c.Counts)
 }
+
+// PingedAt returns when the chain last heard a sequencer.
+func (c *Chain) PingedAt() time.Time { return c.sources.pingedAt }
 
 // ReceiveRelayed takes a protocol.OverdueLegs that a sequencer has signed.
 func (c *Chain) ReceiveRelayed(now time.Time, list []*VerifiedLegs, end protocol.Cursor, closed promise.BlockNumber) {

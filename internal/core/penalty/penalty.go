@@ -44,6 +44,13 @@ func Fee(gas uint64, price uint256.Int) uint256.Int { return times(price, gas) }
 // Bought returns the penalty that fees buy.
 func (r *Rates) Bought(fees uint256.Int) uint256.Int { return Least(times(fees, r.Multiple), r.Max) }
 
+// PriceToBuy returns the lowest price at which that much gas, which is above zero, buys a penalty.
+func (r *Rates) PriceToBuy(penalty uint256.Int, gas uint64) uint256.Int {
+	perWei := times(uint256.Int{gas}, r.Multiple)
+	price := Sum(penalty, *new(uint256.Int).SubUint64(&perWei, 1)) // This rounds up.
+	return *price.Div(&price, &perWei)
+}
+
 // Full returns the penalty of a request whose legs pay those fees, if enough is on sale. No promise has a higher one. It is
 // below the terms' Min if the request must be refused.
 func (r *Rates) Full(fees uint256.Int, t *Terms) uint256.Int { return t.limit(r.Bought(fees)) }

@@ -1,6 +1,12 @@
 package penalty
 
-import "github.com/keelhaul/keelhaul/internal/core/genesis"
+import (
+	"slices"
+
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+)
 
 // A JudgedLeg is what decides whether the surety of a leg's chain repays a penalty.
 type JudgedLeg struct {
@@ -27,6 +33,40 @@ func Bearers(legs []JudgedLeg) (bearers []int) {
 		}
 	}
 	return bearers
+}
+
+// A PaidLeg is what decides whether a leg's fee buys a penalty that a surety may have to repay.
+type PaidLeg struct {
+	ChainID                uint64
+	Fee                    uint256.Int
+	HasOwnEther, HasSurety bool
+}
+
+// IsBetOn reports whether the surety of a leg's chain could repay what another chain's own ether has bought.
+func (leg *PaidLeg) IsBetOn(bundle []PaidLeg) bool {
+	return leg.HasSurety && slices.ContainsFunc(bundle, leg.discounts)
+}
+
+func (leg *PaidLeg) discounts(other PaidLeg) bool {
+	return other.HasOwnEther && other.ChainID != leg.ChainID
+}
+
+// CountedFees returns the fees that buy a bundle's penalty. Any chain with a surety may be its first bearer, and for that one, the
+// ether that other chains have brought counts for nothing.
+func CountedFees(bundle []PaidLeg) uint256.Int {
+	sumFor := func(bearer *PaidLeg) (sum uint256.Int) {
+		for _, leg := range bundle {
+			if !bearer.HasSurety || !bearer.discounts(leg) {
+				sum = Sum(sum, leg.Fee)
+			}
+		}
+		return sum
+	}
+	counted := sumFor(new(PaidLeg))
+	for i := range bundle {
+		counted = Least(counted, sumFor(&bundle[i]))
+	}
+	return counted
 }
 
 // These are part of the record's rules.

@@ -1,16 +1,13 @@
 package rules_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
-	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -81,32 +78,6 @@ func TestASuretyRepaysEveryPenaltyThatAChainsOwnEtherHasBought(t *testing.T) {
 	g.AddStatement(g.promiseOfNext(4)) // It is lost with the sequencers, which no other chain would pay for.
 	g.EndBlocksUntil(24)
 	g.wantRepaid(t, 4, 4)
-}
-
-func TestAChainsOwnEtherCostsNoOtherChainItsSurety(t *testing.T) {
-	g := guaranteedGame{publicGame(t, func(g *genesis.Genesis) {
-		g.GraceBlocks = 10
-		c := &g.Chains[rulestest.Quay]
-		c.UseEVM()
-		c.BroughtRoot, c.Unfunded = common.Hash{1}, true
-	})}
-	for _, chain := range []int{ferrow, rulestest.Quay} {
-		g.Transit.Chains[chain].Surety = &transit.Surety{Guarantor: rulestest.Bob, Amount: uint256.Int{300}}
-	}
-	g.hearSequencersUntil(12)
-	bet := g.promiseOfNext(4) // Ferrow misses its leg first.
-	bet.Legs = append(bet.Legs, g.Leg(rulestest.Quay, 1, 0, 0))
-	g.AddStatement(bet)
-	g.hearSequencersUntil(24)
-	if paid := g.Ledger.Balance(bet.Beneficiary); paid.Uint64() != 4 {
-		t.Fatalf("the bet pays %v wei", &paid)
-	}
-	knownbug.Expect(t, 3124, func() error {
-		if g.Transit.Chains[rulestest.Quay].Surety.Amount.Uint64() == 300 {
-			return errors.New("the chain whose own ether has bought the penalty repays none of it")
-		}
-		return nil
-	})
 }
 
 func TestASuretyRepaysNoLegThatTheSequencersStateAfterTheirOutage(t *testing.T) {

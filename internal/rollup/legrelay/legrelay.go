@@ -45,7 +45,13 @@ func Supply(
 		if asker.Role != config.Settlement && !isNodeOf(network, asker, want.ChainID) {
 			return transport.ErrForbidden
 		}
+		if len(want.Key) > 0 && !isKeyOfChain(network, self, want) {
+			return transport.ErrForbidden
+		}
 		legs, err := overdue(want)
+		if err == nil && len(want.Key) > 0 {
+			legs, err = encrypt(want.Key, legs)
+		}
 		if err != nil {
 			return err
 		}
@@ -109,7 +115,7 @@ func askAll(t Transport, sequencers []string, argument []byte, w flushWriter) er
 	return nil
 }
 
-// Fetch asks a relay for a chain's overdue legs after a cursor, and passes each answer that a sequencer has signed to take.
+// Fetch asks a relay for a chain's legs after a cursor, and passes each answer that a sequencer has signed to take.
 func Fetch(
 	ctx context.Context, t Transport, network *config.Network, self *config.Identity, relay string,
 	chainID uint64, from protocol.Cursor, take func(*protocol.OverdueLegs),
@@ -117,6 +123,10 @@ func Fetch(
 	ctx, cancel := context.WithTimeout(ctx, 2*sequencerTimeout)
 	defer cancel()
 	want := &protocol.WantOverdueLegs{ChainID: chainID, From: from, Nonce: rand.Uint64()}
+	key, err := addKey(network, self, want)
+	if err != nil {
+		return err
+	}
 	return t.Fetch(ctx, relay, protocol.RelayedLegsTransfer, protobuf.Encode(want), func(in *bufio.Reader) error {
 		for range network.CurrentTopology().Names(config.Sequencer) {
 			var signed protocol.SignedLegs
@@ -132,6 +142,11 @@ func Fetch(
 			legs := new(protocol.OverdueLegs)
 			if err := protobuf.Decode(signed.Encoded, legs); err != nil {
 				return err
+			}
+			if len(legs.Encrypted) > 0 {
+				if legs, err = decrypt(key, legs.Encrypted); err != nil {
+					return fmt.Errorf("%w: %w", ErrForged, err)
+				}
 			}
 			take(legs)
 		}

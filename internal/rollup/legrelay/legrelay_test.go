@@ -113,9 +113,10 @@ func TestAMemberOrATwinRelaysLegsOnlyToTheirChainAndAtABoundedRate(t *testing.T)
 func TestARelayCannotForgeLegs(t *testing.T) {
 	type forgery func(n *testNetwork, want *protocol.WantOverdueLegs, ask func() *protocol.SignedLegs) *protocol.SignedLegs
 	for name, forge := range map[string]forgery{
-		"another leg": func(_ *testNetwork, _ *protocol.WantOverdueLegs, ask func() *protocol.SignedLegs) *protocol.SignedLegs {
+		"another leg": func(_ *testNetwork, want *protocol.WantOverdueLegs, ask func() *protocol.SignedLegs) *protocol.SignedLegs {
 			signed := ask()
-			signed.Encoded = bytes.Replace(signed.Encoded, []byte("true"), []byte("fake"), 1)
+			fake := &protocol.OverdueLegs{Legs: []protocol.Legs{{After: want.From, Txs: [][]byte{[]byte("a fake leg")}}}}
+			signed.Encoded = protobuf.Encode(must(encrypt(want.Key, fake)))
 			return signed
 		},
 		"its own signature": func(n *testNetwork, want *protocol.WantOverdueLegs, ask func() *protocol.SignedLegs) *protocol.SignedLegs {
@@ -143,6 +144,22 @@ func TestARelayCannotForgeLegs(t *testing.T) {
 		}
 		if answers, err := n.fetch("chain", "settlement"); answers > 0 || !errors.Is(err, ErrForged) {
 			t.Errorf("with %s, %d answers are taken, and the error is %v", name, answers, err)
+		}
+	}
+}
+
+func TestOnlyItsChainCanReadALegThatIsNotDue(t *testing.T) {
+	n := newTestNetwork(t)
+	for owner, wantErr := range map[string]error{"chain": nil, "settlement": transport.ErrForbidden} {
+		want, signed, legs := &protocol.WantOverdueLegs{ChainID: n.Genesis.Chains[0].ChainID}, new(protocol.SignedLegs), new(protocol.OverdueLegs)
+		key := must(addKey(n.Network, must(n.Identity(owner)), want))
+		read := func(in *bufio.Reader) error { return protobuf.Read(in, signed) }
+		err := port{n, "settlement"}.Fetch(t.Context(), "sequencer", "", protobuf.Encode(want), read)
+		if !errors.Is(err, wantErr) || bytes.Contains(signed.Encoded, []byte("a true leg")) {
+			t.Fatalf("with a key of %s, the relay sees %q, and %v", owner, signed.Encoded, err)
+		}
+		if err == nil && len(must(decrypt(key, must(legs, protobuf.Decode(signed.Encoded, legs)).Encrypted)).Legs) != 1 {
+			t.Error("the chain cannot read its leg")
 		}
 	}
 }

@@ -75,6 +75,7 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 		sealHeight := window.SealHeight + uint64((laterMs+g.SettlementBlockMs-1)/g.SettlementBlockMs)
 		p.Deadline = max(p.Deadline, sealHeight+g.GraceBlocks)
 	}
+	b.discountOwnEther(r)
 	if refused := b.checkPrices(r.Txs); refused.Refusal != refusal.None {
 		return refused
 	}
@@ -114,22 +115,26 @@ func (b *Book) lowerPenalty(r *protocol.Request) {
 	g, p := b.genesis, &b.plan.promise
 	large := b.backedPenalty(p)
 	ordinary := least(large, *g.LargePenalty)
-	var baseFees uint256.Int
 	for i := range r.Txs {
 		c := b.chains[b.plan.legs[i].chain]
 		left := c.Budget.available(&b.limits, c.window.Healthy)
 		large, ordinary = least(large, left.Large), least(ordinary, left.Ordinary)
-		baseFees.Add(&baseFees, new(r.Txs[i].BaseFee(c.Chain)))
 	}
-	if b.isDeposit(r) {
-		baseFees.Clear()
-	}
-	floor := least(b.limits.rates.Floor(baseFees, new(r.PenaltyTerms())), p.Penalty)
+	floor := least(b.floorOf(r), p.Penalty)
 	if large.Gt(g.LargePenalty) {
 		p.Penalty = most(large, floor)
 	} else {
 		p.Penalty = most(ordinary, floor)
 	}
+}
+
+// floorOf returns the lowest penalty that a request may get, once its chains are planned.
+func (b *Book) floorOf(r *protocol.Request) uint256.Int {
+	var baseFees uint256.Int
+	for i := 0; i < len(r.Txs) && !b.isDeposit(r); i++ {
+		baseFees.Add(&baseFees, new(r.Txs[i].BaseFee(b.chains[b.plan.legs[i].chain].Chain)))
+	}
+	return b.limits.rates.Floor(baseFees, new(r.PenaltyTerms()))
 }
 
 // preferSpentNonce replaces a refusal with NonceTooLow if a final block has used the nonce of one of txs. No wait can

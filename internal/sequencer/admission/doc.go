@@ -38,7 +38,7 @@
 //
 //   - entry.go and windows.go define the book's only input. Start there, and go on to Book.Decide in book.go.
 //   - registry.go adds, changes and drops chains.
-//   - check.go has the rules, with the help of price.go, budget.go, collateral.go, expiry.go, broken.go and trial.go.
+//   - check.go has the rules, with the help of price.go, budget.go, collateral.go, ownether.go, expiry.go, broken.go and trial.go.
 //   - waiting.go says when a request waits, with the help of credits.go and contractcredits.go, and waitingroom.go holds such requests.
 //     rivals.go lets a later request take the nonce of one that waits.
 //   - chain.go and legs.go hold each chain's open legs, and batch.go holds the promises.

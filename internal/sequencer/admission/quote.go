@@ -4,6 +4,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/penalty"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 )
@@ -19,12 +20,19 @@ func (b *Book) answerQuote(e *Entry, r *protocol.Request) Decision {
 		return refused
 	}
 	quote := &protocol.Quote{MaxPenalty: *b.genesis.MaxPenalty}
-	// bought is the penalty that the prices buy, and perWei what each further wei of all prices would add.
-	var bought, perWei uint256.Int
 	for i := range draft.Txs {
 		if refused := b.findBlock(draft, i); refused.Refusal != refusal.None {
 			return refused
 		}
+	}
+	betLegs := b.betLegs(draft.Txs)
+	if betLegs != nil {
+		b.priceBets(draft.Txs, betLegs, most(r.Penalty, b.floorOf(draft)))
+	}
+	// fees are what the prices cost, and gas is what each further wei of all prices would add.
+	var fees uint256.Int
+	var gas uint64
+	for i := range draft.Txs {
 		planned := &b.plan.legs[i]
 		c, price := b.chains[planned.chain], uint256.NewInt(planned.minPrice)
 		leg := protocol.QuotedLeg{Block: planned.block}
@@ -42,10 +50,19 @@ func (b *Book) answerQuote(e *Entry, r *protocol.Request) Decision {
 		leg.GasPrice = *price
 		quote.Legs = append(quote.Legs, leg)
 		quote.MaxPenalty = least(quote.MaxPenalty, b.maxPenalty(planned.chain, c.window.Healthy))
-		weight := uint256.NewInt(draft.Txs[i].PaidGas(c.Chain))
-		weight.Mul(weight, uint256.NewInt(b.genesis.PenaltyMultiple))
-		perWei.Add(&perWei, weight)
-		bought.Add(&bought, weight.Mul(weight, price))
+		fee := penalty.Fee(draft.Txs[i].PaidGas(c.Chain), *price)
+		fees, gas = penalty.Sum(fees, fee), gas+draft.Txs[i].PaidGas(c.Chain)
+		if betLegs != nil {
+			betLegs[i].Fee = fee
+		}
+	}
+	rates := &b.limits.rates
+	if betLegs != nil {
+		fees = penalty.CountedFees(betLegs)
+	}
+	bought := rates.Bought(fees)
+	if betLegs != nil && r.Penalty.IsZero() { // A client would count all fees.
+		quote.MaxPenalty = least(quote.MaxPenalty, bought)
 	}
 	if r.Penalty.Gt(b.genesis.MaxPenalty) {
 		return Decision{Refusal: refusal.PenaltyTooLow}
@@ -53,18 +70,16 @@ func (b *Book) answerQuote(e *Entry, r *protocol.Request) Decision {
 	p := &b.plan.promise
 	p.Beneficiary, p.Penalty = common.Address{}, r.Penalty
 	if r.Penalty.IsZero() {
-		p.Penalty = least(bought, *b.genesis.MaxPenalty)
+		p.Penalty = bought
 		b.lowerPenalty(draft)
 	}
 	if refused := b.checkPenalty(len(draft.Txs)); refused.Refusal != refusal.None {
 		return refused
 	}
 	quote.Penalty = p.Penalty
-	if raise := minus(r.Penalty, &bought); !raise.IsZero() {
-		raise.SubUint64(&raise, 1).Div(&raise, &perWei).AddUint64(&raise, 1) // This rounds up.
-		for i := range quote.Legs {
-			quote.Legs[i].GasPrice.Add(&quote.Legs[i].GasPrice, &raise)
-		}
+	raise := rates.PriceToBuy(minus(r.Penalty, &bought), gas)
+	for i := range quote.Legs {
+		quote.Legs[i].GasPrice.Add(&quote.Legs[i].GasPrice, &raise)
 	}
 	return Decision{Quote: quote}
 }

@@ -26,6 +26,7 @@ const (
 	resendFindsDamage     = 1943
 	unfitMembersRemain    = 1302
 	readsStayDown         = 1384
+	cutPrecedesADeath     = 4016
 	chainsClockSteps      = 4100
 	hostsClockSteps       = 323
 )
@@ -33,6 +34,7 @@ const (
 // pinned has a script for each bug that seeds have shown. Its faults are fixed, so no change of code reshuffles them.
 var pinned = map[knownBug]script{
 	suretyPaysForOutage:   {"legs die with the sequencers, and then with their chain", (*world).missLegsInBothWays, true},
+	cutPrecedesADeath:     {"a chain is cut from the sequencers, which then die", (*world).cutAChainBeforeADeath, true},
 	chainIsCutOff:         {"chains reach settlement, and no sequencer", (*world).cutChainsFromSequencers, true},
 	etherIsMisplaced:      {"the record forgets a penalty that was paid out", (*world).forgetAPenalty, false},
 	noCopyIsLeft:          {"a chain and all members lose their disks", (*world).loseEveryCopy, false},

@@ -87,6 +87,11 @@ func TestLegsReachAChainThatIsCutFromTheSequencers(t *testing.T) {
 	passPinned(t, chainIsCutOff, 3, keptByRelay)
 }
 
+// Guarantees: G52.
+func TestLegsReachACutChainBeforeTheSequencersDie(t *testing.T) {
+	passPinned(t, cutPrecedesADeath, 2, relayedBeforeADeath)
+}
+
 func TestASuccessorPutsAllEtherWhereItBelongs(t *testing.T) {
 	passPinned(t, etherIsMisplaced, pinnedNetworks, "successors")
 }

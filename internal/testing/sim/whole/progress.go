@@ -15,6 +15,8 @@ func (w *world) judgeMisses(final *outcome) {
 	for _, p := range final.promises {
 		for _, index := range p.verdict.MissedLegs {
 			switch leg := p.Legs[index]; {
+			case slices.Contains(w.relayedLegs, leg):
+				w.judge.violate(noNeedlessLoss, "promise %d missed %+v, which a member could have relayed", p.Sequence, leg)
 			case w.mayMiss(p, leg) || w.mayLoseBlock(leg, final):
 			case !final.holds(leg) && w.mayHaveUndone(leg):
 				w.judge.expect(noCopyIsLeft, nothingLost, "a successor has undone %+v", leg)

@@ -35,3 +35,26 @@ func (w *world) splitChainForLong(twins nodes) {
 }
 
 func (w *world) cutChainsFromSequencers() { w.splitChainForLong(w.of(config.ChainRole)[0].twins()) }
+
+const relayedBeforeADeath = "legs that were relayed before the sequencers died"
+
+// cutAChainBeforeADeath lets the sequencers outlive their last promises for a chain by the second after which the record takes
+// those legs as delivered, and by no more.
+func (w *world) cutAChainBeforeADeath() {
+	chain := w.of(config.ChainRole)[0]
+	cut := w.inject(longSplit, nodes{chain})
+	w.users.hurry()
+	time.Sleep(w.Tuning.LagLimit + time.Second)
+	death := w.inject(powerCut, w.of(config.Sequencer))
+	time.Sleep(time.Duration(int64(w.Genesis.GraceBlocks+20)*w.Genesis.SettlementBlockMs) * time.Millisecond)
+	for _, r := range w.users.requests {
+		for i := 0; r.sent >= cut.began && len(r.receipts) > 0 && i < len(r.receipts[0].Promise.Legs); i++ {
+			if leg := r.receipts[0].Promise.Legs[i]; leg.ChainID == chain.chainID() {
+				w.relayedLegs = append(w.relayedLegs, leg)
+			}
+		}
+	}
+	w.judge.counts[relayedBeforeADeath] += len(w.relayedLegs)
+	w.heal(cut)
+	w.heal(death)
+}

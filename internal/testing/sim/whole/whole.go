@@ -36,6 +36,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/process"
 	"github.com/keelhaul/keelhaul/internal/testing/sim/kernel"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A Command runs keelhaul with the given arguments.
@@ -111,6 +112,8 @@ type world struct {
 	// depositedEther is what the operator has added to the escrow.
 	depositedEther uint64
 	money          money
+	// relayedLegs must not miss their blocks, whatever the faults.
+	relayedLegs []promise.Leg
 	// undidBlocksAt is when a recovery last asked for --lose-chain-blocks.
 	undidBlocksAt moment
 }
