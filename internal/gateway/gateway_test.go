@@ -39,7 +39,7 @@ import (
 // A testNetwork is a real gateway, with real connections to whichever other nodes a test fakes.
 type testNetwork struct {
 	*config.Network
-	t           *testing.T
+	t           testing.TB
 	url         string
 	stopGateway func()
 }
@@ -54,7 +54,7 @@ func must[T any](v T, err error) T {
 
 // newTestNetwork configures a whole network on loopback, and starts only its gateway, gateway-1. The gateway has the
 // limits for load tests in place of the default limits, unless the changes set others.
-func newTestNetwork(t *testing.T, changes ...func(*config.Topology)) *testNetwork {
+func newTestNetwork(t testing.TB, changes ...func(*config.Topology)) *testNetwork {
 	port, release, err := devnet.ReservePorts()
 	if err != nil {
 		t.Fatal(err)

@@ -31,7 +31,7 @@ func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
 	}
 	if m.Late {
 		i := slices.IndexFunc(f.deferred, func(frame sentFrame[T]) bool {
-			return frame.number == m.Frame && frame.size == len(m.Outcomes)
+			return frame.number == m.Frame && len(frame.requests) == len(m.Outcomes)
 		})
 		if i >= 0 {
 			f.finishFrame(now, f.deferred[i], m)
@@ -85,13 +85,12 @@ func (f *Forwarder[T]) joinFrames(first uint64, size int) (index int, found bool
 	end := index
 	carried := 0
 	for end < len(f.inFlight) && carried < size && f.inFlight[end].number == first+uint64(end-index) {
-		carried += f.inFlight[end].size
+		carried += len(f.inFlight[end].requests)
 		end++
 	}
 	if carried != size || size == 0 {
 		return 0, false
 	}
-	// Requests expire in order, so the remaining requests are still the last ones that the joined frame carried.
 	joined := &f.inFlight[index]
 	joined.requests = slices.Grow(joined.requests, size-len(joined.requests))
 	for _, later := range f.inFlight[index+1 : end] {
@@ -99,40 +98,35 @@ func (f *Forwarder[T]) joinFrames(first uint64, size int) (index int, found bool
 		joined.units += later.units
 		joined.bytes += later.bytes
 	}
-	joined.size = size
 	f.inFlight = slices.Delete(f.inFlight, index+1, end)
 	return index, true
 }
 
-// finishFrame ends the frame's requests that have not expired. A request whose outcome is deferred moves to the
-// deferred list instead.
+// finishFrame gives each of a frame's requests that has not expired its end, or its next state.
 func (f *Forwarder[T]) finishFrame(now time.Time, frame sentFrame[T], m *protocol.Answer) {
-	// The first outcomes belong to the requests that have expired.
-	expiredCount := len(m.Outcomes) - len(frame.requests)
 	f.results = slices.Grow(f.results, len(frame.requests))
-	deferred := sentFrame[T]{number: frame.number}
-	for i, outcome := range m.Outcomes {
+	late := sentFrame[T]{number: frame.number}
+	for i := range m.Outcomes {
+		r, outcome := frame.requests[i].open(), &m.Outcomes[i]
 		if outcome.Deferred {
-			deferred.size++
+			late.requests = append(late.requests, frame.requests[i])
 		}
 		switch {
-		case i < expiredCount:
-			// The request has its Result already.
+		case r == nil:
 		case outcome.Deferred:
-			deferred.requests = append(deferred.requests, frame.requests[i-expiredCount])
-		case frame.requests[i-expiredCount].hasResult:
-			// It only keeps its place, and may have no tag.
+			r.state = deferred
 		case outcome.WaitMs > 0:
-			f.noteWaiting(now, frame.requests[i-expiredCount], &outcome)
-		case isUndoable(&frame.requests[i-expiredCount], &outcome, m):
-			f.undoable = append(f.undoable, undoableRefusal[T]{frame.requests[i-expiredCount], outcome, m.Unheld})
-		case m.MayBeUndelivered && len(outcome.Statement) > 0 && f.awaitedChains(frame.requests[i-expiredCount:][:1]) != 0:
-			f.finishOnceDelivered(frame.requests[i-expiredCount], outcome, m.Batches)
+			f.noteWaiting(now, r, outcome)
+		case isUndoable(r, outcome, m):
+			r.state = undoable
+			f.undoable = append(f.undoable, undoableRefusal[T]{r.ref(), *outcome, m.Unheld})
+		case m.MayBeUndelivered && len(outcome.Statement) > 0 && f.awaitedChains(frame.requests[i:][:1]) != 0:
+			f.endOnceDelivered(r, outcome, m.Batches)
 		default:
-			f.finish(frame.requests[i-expiredCount], outcome, m.Batches)
+			f.end(r, outcome, m.Batches)
 		}
 	}
-	if len(deferred.requests) > 0 {
-		f.deferred = append(f.deferred, deferred)
+	if len(withoutEndedFront(late.requests)) > 0 {
+		f.deferred = append(f.deferred, late)
 	}
 }

@@ -275,9 +275,11 @@ func (f *Forwarder[T]) Room(now time.Time) int64 {
 		return math.MaxInt32
 	}
 	room := f.budget.units - f.unitsInFlight()
-	for _, queue := range [][]request[T]{f.toResend, f.unsent} {
+	for _, queue := range [][]ref[T]{f.toResend, f.unsent} {
 		for i := 0; i < len(queue) && room > 0; i++ {
-			room -= Units(len(queue[i].data))
+			if r := queue[i].open(); r != nil {
+				room -= Units(len(r.data))
+			}
 		}
 	}
 	return f.budget.release(room)

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -18,14 +16,14 @@ import (
 
 // A heldReceipt is a request whose receipt waits for protocol.Delivered.
 type heldReceipt[T any] struct {
-	request[T]
+	ref[T]
 	outcome protocol.Outcome
 	batches []protocol.SignedBatch
 	promise promise.Promise
 	// awaited is the place of a leg that its chain lacks.
 	awaited protocol.Cursor
-	// number counts the receipts in the order of their answers, in which those that are released together leave.
-	number uint64
+	// order counts the receipts in the order of their answers, in which those that are released together leave.
+	order uint64
 }
 
 // A heldQueue has the receipts that wait for one chain, in the order of their awaited legs. So a message about deliveries
@@ -48,20 +46,24 @@ func (d *deliveries) has(chainID uint64, place protocol.Cursor) bool {
 }
 
 // awaitedChains returns protocol.Submit.AwaitedChains.
-func (f *Forwarder[T]) awaitedChains(requests []request[T]) (chains protocol.ChainFilter) {
+func (f *Forwarder[T]) awaitedChains(requests []ref[T]) (chains protocol.ChainFilter) {
 	for i := 0; i < len(requests) && f.AwaitedChains != nil; i++ {
-		chains |= f.AwaitedChains(requests[i].tag)
+		chains |= f.AwaitedChains(requests[i].record.tag)
 	}
 	return chains
 }
 
-// finishOnceDelivered ends a request whose client waits for the delivery, or holds its receipt.
-func (f *Forwarder[T]) finishOnceDelivered(r request[T], outcome protocol.Outcome, batches []protocol.SignedBatch) {
-	held := &heldReceipt[T]{request: r, outcome: outcome, batches: batches, number: f.heldCount}
+// endOnceDelivered ends a request whose client waits for the delivery, or holds its receipt.
+func (f *Forwarder[T]) endOnceDelivered(r *request[T], outcome *protocol.Outcome, batches []protocol.SignedBatch) {
+	held := &heldReceipt[T]{ref: r.ref(), outcome: *outcome, batches: batches, order: f.heldCount}
 	f.heldCount++
 	(&wire.Reader{Rest: outcome.Statement}).Statement(&held.promise, outcome.Sequence())
 	if !f.hold(held) {
-		f.finish(r, outcome, batches)
+		f.end(r, outcome, batches)
+		return
+	}
+	if r.state = undelivered; f.OnHeld != nil {
+		f.OnHeld(r.tag)
 	}
 }
 
@@ -109,28 +111,23 @@ func (f *Forwarder[T]) receiveDelivered(from string, m *protocol.Delivered) {
 	for _, legs := range m.Chains {
 		d.ends[legs.ChainID] = legs.End
 	}
-	var ended []*heldReceipt[T]
+	var released []*heldReceipt[T]
 	if hasNewHeight {
-		ended = f.takeHeld(func(held *heldReceipt[T]) bool { return d.settlementHeight > held.promise.Deadline })
+		released = f.takeHeld(func(held *heldReceipt[T]) bool { return d.settlementHeight > held.promise.Deadline })
 	}
 	for _, q := range f.undelivered {
 		for len(q.receipts) > 0 && d.has(q.chainID, q.receipts[0].awaited) {
 			held := q.receipts[0]
-			if q.receipts[0], q.receipts = nil, q.receipts[1:]; !f.hold(held) {
-				ended = append(ended, held)
+			if q.receipts[0], q.receipts = nil, q.receipts[1:]; !held.hasEnded() && !f.hold(held) {
+				released = append(released, held)
 			}
 		}
 	}
-	slices.SortFunc(ended, func(a, b *heldReceipt[T]) int { return cmp.Compare(a.number, b.number) })
-	for _, held := range ended {
-		f.finish(held.request, held.outcome, held.batches)
-	}
-}
-
-// expireUndelivered gives up the held receipts whose requests arrived no later than arrivedBy.
-func (f *Forwarder[T]) expireUndelivered(arrivedBy time.Time) {
-	for _, held := range f.takeHeld(func(held *heldReceipt[T]) bool { return !held.arrived.After(arrivedBy) }) {
-		f.finish(held.request, protocol.Outcome{Refusal: refusal.OutcomeUnknown}, nil)
+	slices.SortFunc(released, func(a, b *heldReceipt[T]) int { return cmp.Compare(a.order, b.order) })
+	for _, held := range released {
+		if r := held.open(); r != nil {
+			f.end(r, &held.outcome, held.batches)
+		}
 	}
 }
 
@@ -150,10 +147,10 @@ func (f *Forwarder[T]) takeHeld(isChosen func(*heldReceipt[T]) bool) (taken []*h
 
 // takeUndelivered returns the requests of the held receipts, for a new session to send again. The next leader may have
 // another log, so what this one has said is forgotten.
-func (f *Forwarder[T]) takeUndelivered() (requests []request[T]) {
+func (f *Forwarder[T]) takeUndelivered() (requests []ref[T]) {
 	for _, q := range f.undelivered {
 		for _, held := range q.receipts {
-			requests = append(requests, held.request)
+			requests = append(requests, held.ref)
 		}
 	}
 	f.undelivered, f.deliveries = nil, deliveries{}

@@ -32,10 +32,9 @@ const (
 // A Forwarder takes requests to the leader, in order and through failovers. It is a pure state machine, and is not safe
 // for concurrent use. T is the type of the tag by which the caller identifies a request.
 //
-// Every request ends in exactly one Result. Until the leader has decided a request, the request is in inFlight,
-// toResend or unsent. Those three lists, read one after another, are in the order of the calls to Submit, so requests
-// mostly expire from their fronts; see sweep. A fourth list, deferred, holds requests that are decided and wait for a
-// late answer. A request that waits in the book is in waiting, and one whose receipt waits for its legs in undelivered.
+// Every request has one record, with a state and a deadline, and ends in exactly one Result; see requests.go. Until the
+// leader has decided a request, the request is in inFlight, toResend or unsent. Those three lists, read one after another,
+// are in the order of the calls to Submit.
 type Forwarder[T any] struct {
 	// EagerFrames is how many frames may be in flight before the next one must be full. Only tests change it.
 	EagerFrames int
@@ -46,6 +45,8 @@ type Forwarder[T any] struct {
 	HintsOf func(tag T) []byte
 	// AwaitedChains, if set, returns protocol.Request.AwaitedChains.
 	AwaitedChains func(tag T) protocol.ChainFilter
+	// OnWait, if set, is told when a request begins to wait in the book, and OnHeld when its receipt begins to wait for a delivery.
+	OnWait, OnHeld func(tag T)
 	// SendNow, if set, is offered each frame before the sender is. If it reports true, it has sent the frame and kept nothing
 	// of it, so the next frame takes its memory.
 	SendNow func(to string, frame any) bool
@@ -92,56 +93,37 @@ type Forwarder[T any] struct {
 	// They do not count against the send window.
 	deferred []sentFrame[T]
 	// waiting holds, by ticket, the requests that were sent in this session and wait in the book.
-	waiting map[uint64]request[T]
+	waiting map[uint64]ref[T]
 	// toResend holds the requests that were sent in an earlier session, and so may have been admitted.
-	toResend []request[T]
+	toResend []ref[T]
 	// unsent holds the requests that were never sent.
-	unsent []request[T]
+	unsent []ref[T]
 	// shortUnsent is the memory of unsent while that is short, as it nearly always is.
-	shortUnsent [32]request[T]
+	shortUnsent [32]ref[T]
 	// undoable holds the requests whose refusals wait for settlement; see undoable.go.
 	undoable []undoableRefusal[T]
 	// undelivered holds the receipts that wait for deliveries to cover them; see delivery.go.
 	undelivered []*heldQueue[T]
 	heldCount   uint64
 	deliveries  deliveries
-	// sweptAt is when all these were last searched for expired requests.
-	sweptAt time.Time
-	// backlog is the number of requests in all the places above.
-	backlog int
+	// deadlines has the requests of all the places above, and spareRecords the memory of some that have ended.
+	deadlines    deadlines[T]
+	spareRecords []*request[T]
 	// submitted counts the calls to Submit.
 	submitted uint64
 	// results holds the Results that the next Flush returns.
 	results []Result[T]
 }
 
-// A request holds the arguments of one call to Submit.
-type request[T any] struct {
-	tag     T
-	data    []byte
-	arrived time.Time
-	// order is the number of the call to Submit.
-	order uint64
-	// hasResult is set if the request has ended, and only keeps its place in a frame.
-	hasResult bool
-	// hasWaited is set once arrived has been put off, to allow for a wait in the book.
-	hasWaited bool
-	// isResent is set once the request has been sent in an earlier session.
-	isResent bool
-}
-
 // A sentFrame is a frame that waits for an answer.
 type sentFrame[T any] struct {
 	number uint64
 	sent   time.Time
-	// size is how many outcomes the answer must have, which includes those of expired requests.
-	size int
 	// units is the frame's work, and unitsAhead that of the frames which were in flight when it was sent.
 	units, unitsAhead int64
 	bytes             int64 // of its requests
-	// requests holds the frame's requests, less the expired ones at its front. So they match the last len(requests)
-	// outcomes of the answer.
-	requests []request[T]
+	// requests has an element for each outcome of the answer.
+	requests []ref[T]
 }
 
 // A Result ends a request, with the leader's outcome or with one of two refusals of the gateway's own: Unavailable for
@@ -161,23 +143,12 @@ func New[T any](sender protocol.Sender, incarnation uint64) *Forwarder[T] {
 		resendTimeout: minResendTimeout,
 		sendWindow:    maxFrames,
 		budget:        budget{units: minWholeBudget},
-		waiting:       map[uint64]request[T]{},
+		waiting:       map[uint64]ref[T]{},
 	}
 }
 
 // Backlog returns how many requests have no Result yet.
-func (f *Forwarder[T]) Backlog() int { return f.backlog }
-
-// Submit queues a request, encoded by protocol.AppendRequest, for the next Flush. The caller must bound the backlog.
-// The request's time limits count from arrived, which is when the gateway accepted the request.
-func (f *Forwarder[T]) Submit(arrived time.Time, data []byte, tag T) {
-	if len(f.unsent) == 0 {
-		f.unsent = f.shortUnsent[:0]
-	}
-	f.unsent = append(f.unsent, request[T]{tag: tag, data: data, arrived: arrived, order: f.submitted})
-	f.submitted++
-	f.backlog++
-}
+func (f *Forwarder[T]) Backlog() int { return len(f.deadlines.recent) + len(f.deadlines.sorted) }
 
 // Receive handles a message from a sequencer.
 func (f *Forwarder[T]) Receive(now time.Time, from string, message any) {
@@ -205,13 +176,4 @@ func (f *Forwarder[T]) Reuse(results []Result[T]) {
 		clear(results)
 		f.results = results[:0]
 	}
-}
-
-// finish ends one request, unless it has ended. The caller removes it from its list, or sets its hasResult.
-func (f *Forwarder[T]) finish(r request[T], outcome protocol.Outcome, batches []protocol.SignedBatch) {
-	if r.hasResult {
-		return
-	}
-	f.results = append(f.results, Result[T]{r.tag, outcome, batches})
-	f.backlog--
 }

@@ -305,7 +305,7 @@ func TestAnOldRequestExpiresBehindANewOne(t *testing.T) {
 			h.receive("a", forwardertest.LeaderHeartbeat(1))
 			h.receive("a", &protocol.Disconnected{})
 		}
-		h.wait(limit - age + sweepInterval)
+		h.wait(limit - age + tick)
 		if len(h.results) != 1 || h.results[old].Refusal != reason {
 			t.Errorf("after %v the results are %v, want %s for the old request", limit, h.results, reason.String())
 		}
@@ -321,7 +321,7 @@ func TestAnOldRequestExpiresBehindANewOneInItsFrame(t *testing.T) {
 		h.submit(1, 0)
 		h.receive("a", forwardertest.LeaderHeartbeat(1))
 		frame := h.take()[0]
-		h.wait(sweepInterval + 2*tick)
+		h.wait(tick + 2*tick)
 		if len(h.results) != 1 || h.results[old].Refusal != refusal.OutcomeUnknown {
 			t.Fatalf("the results are %v, want outcome_unknown for the old request", h.results)
 		}

@@ -67,10 +67,10 @@ func (f *Forwarder[T]) newSession() {
 	for _, frame := range slices.Concat(f.deferred, f.inFlight) {
 		unanswered = append(unanswered, frame.requests...)
 	}
-	unanswered = slices.DeleteFunc(unanswered, func(r request[T]) bool { return r.hasResult })
-	slices.SortFunc(unanswered, func(a, b request[T]) int { return cmp.Compare(a.order, b.order) })
-	for i := range unanswered {
-		unanswered[i].isResent = true
+	unanswered = slices.DeleteFunc(unanswered, ref[T].hasEnded)
+	slices.SortFunc(unanswered, func(a, b ref[T]) int { return cmp.Compare(a.number, b.number) })
+	for _, r := range unanswered {
+		r.record.state, r.record.isResent = toResend, true
 	}
 	f.inFlight = nil
 	f.deferred = nil

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/core/refusal"
 )
 
 // These constants limit the size of a frame, and the pace of frames.
@@ -64,9 +63,12 @@ func (f *Forwarder[T]) maySendPartialFrame(now time.Time) bool {
 // measureFrame returns how many requests the next frame would carry, and whether that frame would be full.
 func (f *Forwarder[T]) measureFrame() (count int, full bool) {
 	bytes := 0
-	for _, queue := range [][]request[T]{f.toResend, f.unsent} {
-		for i := range queue {
-			size := len(queue[i].data)
+	for _, queue := range [][]ref[T]{f.toResend, f.unsent} {
+		for _, r := range queue {
+			if r.hasEnded() {
+				continue
+			}
+			size := len(r.record.data)
 			if count > 0 && bytes+size > maxFrameBytes {
 				return count, true
 			}
@@ -83,21 +85,18 @@ func (f *Forwarder[T]) measureFrame() (count int, full bool) {
 // sendFrame sends the next count requests, which measureFrame has measured, to the leader as one frame. It leaves out
 // the abandoned ones.
 func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
-	requests := make([]request[T], 0, count)
+	requests := make([]ref[T], 0, count)
 	bytes, units := 0, int64(0)
 	for range count {
-		queue, ifAbandoned := &f.toResend, refusal.OutcomeUnknown
-		if len(f.toResend) == 0 {
-			queue, ifAbandoned = &f.unsent, refusal.Unavailable
-		}
-		if f.IsAbandoned != nil && f.IsAbandoned((*queue)[0].tag) {
-			f.finish(pop(queue), protocol.Outcome{Refusal: ifAbandoned}, nil)
+		r := f.takeNext()
+		if f.IsAbandoned != nil && f.IsAbandoned(r.tag) {
+			f.giveUp(r)
 			continue
 		}
-		r := pop(queue)
+		r.state = inFlight
 		bytes += len(r.data)
 		units += Units(len(r.data))
-		requests = append(requests, r)
+		requests = append(requests, r.ref())
 	}
 	if len(requests) == 0 {
 		return
@@ -105,7 +104,7 @@ func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
 	if len(f.inFlight) == 0 {
 		f.resendTimerStart = now
 	}
-	frame := sentFrame[T]{number: f.nextFrame, sent: now, size: len(requests), requests: requests}
+	frame := sentFrame[T]{number: f.nextFrame, sent: now, requests: requests}
 	frame.units, frame.unitsAhead, frame.bytes = units, f.unitsInFlight(), int64(bytes)
 	f.inFlight = append(f.inFlight, frame)
 	submit := &protocol.Submit{
@@ -121,11 +120,23 @@ func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
 	f.nextFrame++
 }
 
+// takeNext removes the next request to be sent from its queue. There must be one.
+func (f *Forwarder[T]) takeNext() (r *request[T]) {
+	for r == nil {
+		queue := &f.unsent
+		if len(f.toResend) > 0 {
+			queue = &f.toResend
+		}
+		r, *queue = (*queue)[0].open(), (*queue)[1:]
+	}
+	return r
+}
+
 // givenUpAtMs returns protocol.Submit.GivenUpAtMs. A dropped frame ends its session, so it lives as long as that may.
 func (f *Forwarder[T]) givenUpAtMs(frame *sentFrame[T]) uint64 {
 	givenUpAt := frame.sent.Add(maxResendTimeout)
-	for i := range frame.requests {
-		if end := frame.requests[i].arrived.Add(UnknownAfter); end.After(givenUpAt) {
+	for _, r := range frame.requests {
+		if end := r.record.deadline(); end.After(givenUpAt) {
 			givenUpAt = end
 		}
 	}
@@ -137,26 +148,26 @@ func (f *Forwarder[T]) givenUpAtMs(frame *sentFrame[T]) uint64 {
 	return 0
 }
 
-func (f *Forwarder[T]) joinHints(requests []request[T]) (hints []byte) {
+func (f *Forwarder[T]) joinHints(requests []ref[T]) (hints []byte) {
 	if f.HintsOf == nil {
 		return nil
 	}
 	bytes := 0
 	for i := range requests {
-		bytes += len(f.HintsOf(requests[i].tag))
+		bytes += len(f.HintsOf(requests[i].record.tag))
 	}
 	hints = slices.Grow(f.spareHints, bytes)
 	for i := range requests {
-		hints = append(hints, f.HintsOf(requests[i].tag)...)
+		hints = append(hints, f.HintsOf(requests[i].record.tag)...)
 	}
 	return hints
 }
 
 // joinData returns the encodings of requests in one slice, whose length is bytes.
-func (f *Forwarder[T]) joinData(requests []request[T], bytes int) []byte {
+func (f *Forwarder[T]) joinData(requests []ref[T], bytes int) []byte {
 	data := slices.Grow(f.spareRequests, bytes)
 	for i := range requests {
-		data = append(data, requests[i].data...)
+		data = append(data, requests[i].record.data...)
 	}
 	return data
 }

@@ -3,9 +3,6 @@ package forwarder
 import (
 	"slices"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/core/refusal"
 )
 
 const (
@@ -16,9 +13,6 @@ const (
 	// resendTimeoutFactor is the ratio of the resend timeout to the last round trip, or to the last timeout if that
 	// timeout expired.
 	resendTimeoutFactor = 4
-
-	// sweepInterval is how often the queues are searched for expired requests that wait behind younger ones.
-	sweepInterval = 100 * time.Millisecond
 )
 
 // Tick acts on timeouts. The caller must call it every few milliseconds.
@@ -33,63 +27,31 @@ func (f *Forwarder[T]) Tick(now time.Time) {
 		f.resendTimeout = min(resendTimeoutFactor*f.resendTimeout, maxResendTimeout)
 		f.newSession()
 	}
-	for i := range f.inFlight {
-		f.expire(&f.inFlight[i].requests, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
-		if len(f.inFlight[i].requests) > 0 {
-			break // The later frames are younger, and joinFrames needs requests to expire in the order sent.
-		}
+	backlog := f.Backlog()
+	for r := f.deadlines.expired(now); r != nil; r = f.deadlines.expired(now) {
+		f.giveUp(r)
 	}
-	for i := range f.deferred {
-		f.expire(&f.deferred[i].requests, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
-	}
-	f.deferred = slices.DeleteFunc(f.deferred, func(frame sentFrame[T]) bool { return len(frame.requests) == 0 })
-	f.expire(&f.toResend, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
-	f.expire(&f.unsent, now.Add(-UnavailableAfter), refusal.Unavailable)
-	if now.Sub(f.sweptAt) >= sweepInterval {
-		f.sweptAt = now
-		f.sweepFrames(now.Add(-UnknownAfter))
-		f.sweepWaiting(now.Add(-UnknownAfter))
-		f.expireUndelivered(now.Add(-UnknownAfter))
-		f.expireRefusals(now.Add(-UnknownAfter))
-		f.sweep(&f.toResend, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
-		f.sweep(&f.unsent, now.Add(-UnavailableAfter), refusal.Unavailable)
+	if f.Backlog() < backlog {
+		f.dropEnded()
 	}
 }
 
-// sweep is expire for all of a queue. A request that was slow to reach the Forwarder is older than those before it.
-func (f *Forwarder[T]) sweep(queue *[]request[T], arrivedBy time.Time, reason refusal.Reason) {
-	*queue = slices.DeleteFunc(*queue, func(r request[T]) bool {
-		isExpired := !r.arrived.After(arrivedBy)
-		if isExpired {
-			f.finish(r, protocol.Outcome{Refusal: reason}, nil)
-		}
-		return isExpired
-	})
-}
-
-// sweepFrames is sweep for the frames that wait for an answer. An expired request keeps its place among the outcomes.
-func (f *Forwarder[T]) sweepFrames(arrivedBy time.Time) {
-	for _, frame := range slices.Concat(f.inFlight, f.deferred) {
-		for i := range frame.requests {
-			if r := &frame.requests[i]; !r.arrived.After(arrivedBy) {
-				f.finish(*r, protocol.Outcome{Refusal: refusal.OutcomeUnknown}, nil)
-				r.hasResult = true
-			}
-		}
+// dropEnded keeps the lists from growing while no leader empties them. Requests expire mostly from their fronts.
+func (f *Forwarder[T]) dropEnded() {
+	f.unsent, f.toResend = withoutEndedFront(f.unsent), withoutEndedFront(f.toResend)
+	f.undoable = withoutEndedFront(f.undoable)
+	for _, q := range f.undelivered {
+		q.receipts = withoutEndedFront(q.receipts)
 	}
+	f.deferred = slices.DeleteFunc(f.deferred, func(frame sentFrame[T]) bool { return len(withoutEndedFront(frame.requests)) == 0 })
 }
 
-// expire ends the requests at the front of queue that arrived no later than arrivedBy, with the given refusal.
-func (f *Forwarder[T]) expire(queue *[]request[T], arrivedBy time.Time, reason refusal.Reason) {
-	for len(*queue) > 0 && !(*queue)[0].arrived.After(arrivedBy) {
-		f.finish(pop(queue), protocol.Outcome{Refusal: reason}, nil)
+func withoutEndedFront[E interface{ hasEnded() bool }](list []E) []E {
+	for len(list) > 0 && list[0].hasEnded() {
+		list = list[1:]
 	}
-}
-
-// pop removes and returns the first request of queue. It clears the element, so that the request's memory can be freed.
-func pop[T any](queue *[]request[T]) (r request[T]) {
-	r = (*queue)[0]
-	(*queue)[0] = request[T]{}
-	*queue = (*queue)[1:]
-	return r
+	if len(list) == 0 {
+		return nil
+	}
+	return list
 }

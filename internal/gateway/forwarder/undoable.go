@@ -2,7 +2,6 @@ package forwarder
 
 import (
 	"slices"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -15,7 +14,7 @@ import (
 
 // An undoableRefusal is a request whose refusal waits for settlement.
 type undoableRefusal[T any] struct {
-	request[T]
+	ref[T]
 	outcome protocol.Outcome
 	basis   protocol.Basis
 }
@@ -30,21 +29,10 @@ func isUndoable[T any](r *request[T], outcome *protocol.Outcome, m *protocol.Ans
 func (f *Forwarder[T]) releaseRefusals(held protocol.Basis) {
 	f.undoable = slices.DeleteFunc(f.undoable, func(u undoableRefusal[T]) bool {
 		isHeld := !held.Before(u.basis) && protocol.EraOf(held.Term) == protocol.EraOf(u.basis.Term)
-		if isHeld {
-			f.finish(u.request, u.outcome, nil)
+		if r := u.open(); r != nil && isHeld {
+			f.end(r, &u.outcome, nil)
 		}
-		return isHeld
-	})
-}
-
-// expireRefusals gives up the refusals whose requests arrived no later than arrivedBy.
-func (f *Forwarder[T]) expireRefusals(arrivedBy time.Time) {
-	f.undoable = slices.DeleteFunc(f.undoable, func(u undoableRefusal[T]) bool {
-		isExpired := !u.arrived.After(arrivedBy)
-		if isExpired {
-			f.finish(u.request, protocol.Outcome{Refusal: refusal.OutcomeUnknown}, nil)
-		}
-		return isExpired
+		return u.hasEnded()
 	})
 }
 
@@ -55,7 +43,10 @@ func (f *Forwarder[T]) followLog(log protocol.Era) {
 		return
 	}
 	f.log = log
-	for len(f.toResend) > 0 {
-		f.finish(pop(&f.toResend), protocol.Outcome{Refusal: refusal.OutcomeUnknown}, nil)
+	for _, r := range f.toResend {
+		if !r.hasEnded() {
+			f.giveUp(r.record)
+		}
 	}
+	f.toResend = nil
 }

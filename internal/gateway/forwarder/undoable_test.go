@@ -36,7 +36,7 @@ func TestARefusalThatAnOlderLogCouldUndoWaitsForSettlement(t *testing.T) {
 			t.Errorf("%s: the answer gave %+v at once", name, h.results)
 		}
 		h.receive("c", &protocol.Heartbeat{Epoch: 2, Held: c.held})
-		h.wait(UnknownAfter + sweepInterval)
+		h.wait(UnknownAfter + tick)
 		if got := h.results[0].Refusal; got != c.want || h.Backlog() > 0 {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder/forwardertest"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -54,7 +55,7 @@ func TestAWaitWithoutAnEndHasAnUnknownOutcome(t *testing.T) {
 	for _, step := range []struct {
 		passes time.Duration
 		want   refusal.Reason
-	}{{8 * time.Second, refusal.None}, {waitGrace, refusal.OutcomeUnknown}} {
+	}{{8 * time.Second, refusal.None}, {WaitGrace, refusal.OutcomeUnknown}} {
 		h.now = h.now.Add(step.passes)
 		h.Tick(h.now)
 		h.flush()
@@ -74,7 +75,7 @@ func TestThePromiseOfAWaitThatWasGivenUpIsIgnored(t *testing.T) {
 		h.receive("a", &protocol.Heartbeat{Epoch: 1, Leading: true})
 		h.submit(1, 0)
 		frame := h.answerLast(protocol.Outcome{WaitMs: 1000, Number: 7})
-		h.wait(UnknownAfter + sweepInterval)
+		h.wait(UnknownAfter + tick)
 		h.AwaitedChains = func(uint64) protocol.ChainFilter {
 			t.Errorf("deferred %v: the Forwarder asked about a tag that it does not have", isDeferred)
 			return 0
@@ -89,5 +90,23 @@ func TestThePromiseOfAWaitThatWasGivenUpIsIgnored(t *testing.T) {
 		if got := h.results[0].Refusal; got != refusal.OutcomeUnknown || h.Backlog() != 0 {
 			t.Errorf("deferred %v: got %v, with a backlog of %d", isDeferred, got, h.Backlog())
 		}
+	}
+}
+
+// Guarantees: G16.
+func TestAWaitThatBeginsLateEndsByTheRequestsLatestTime(t *testing.T) {
+	const latest, stall = 9500 * time.Millisecond, 3 * time.Second
+	h := newHarness()
+	h.SubmitWithin(Limits{h.now.Add(UnknownAfter), h.now.Add(UnknownAfter), h.now.Add(latest)}, wire.AppendBytes(nil, make([]byte, 8)), 0)
+	h.wait(stall)
+	h.receive("a", forwardertest.LeaderHeartbeat(1))
+	answer := forwardertest.Answer(h.take()[0])
+	answer.Outcomes[0].WaitMs = 8500
+	h.receive("a", answer)
+	if h.wait(latest - stall - tick); len(h.results) > 0 {
+		t.Fatal("the request has ended early")
+	}
+	if h.wait(tick); h.results[0].Refusal != refusal.OutcomeUnknown {
+		t.Errorf("%v after its arrival, the results are %v", latest, h.results)
 	}
 }
