@@ -120,7 +120,7 @@ lane-engine:
 
 # The gateway's model of overload is built only without the race detector.
 lane-gateway:
-	$(FEW_CORES) $(GO_TEST) ./internal/gateway
+	$(FEW_CORES) $(GO_TEST) ./internal/gateway ./internal/gateway/pipeline
 
 # The dashboard's test is skipped without Chromium. This target installs Chromium if make runs as root.
 browser:

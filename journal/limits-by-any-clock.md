@@ -55,7 +55,7 @@ them. A quarter of the bench's requests accept only the next block. Each run is 
 
 A request that arrives just before a cut-off must be either refused or counted from the next block. G30 to G32 promise that
 nothing is refused, so an allowance stays. Whoever prefers the refusal names `max`, as both clients do. To try no allowance, set
-`transitAllowance` to 0.
+`TransitAllowance` to 0.
 
 We first chose 300 ms, the delay at which a chain is refused anyway. That overlooked failovers: a request that is on its way when
 the leader dies waits for the next one. On busy cores `TestGatewaysComeAndGoAndNothingIsRefused` then failed in 10 runs of 11, with

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder/forwardertest"
+	"github.com/keelhaul/keelhaul/internal/gateway/pipeline"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -42,7 +43,7 @@ type harness struct {
 // arbitrary incarnation.
 func newHarness() *harness {
 	h := &harness{gateway: newGateway(&node.Node{Net: &config.Network{Genesis: defaults}}), now: time.Unix(1e9, 0)}
-	h.Forwarder = forwarder.New[*replyTarget](h, 77)
+	h.Forwarder = forwarder.New[*pipeline.Request](h, 77)
 	h.EagerFrames = 2
 	return h
 }
@@ -57,14 +58,14 @@ func (h *harness) Send(_ string, message any) {
 func (h *harness) offer(count int, kind uint64) (refused int) {
 	data := wire.AppendBytes(nil, binary.BigEndian.AppendUint64(nil, kind))
 	for range count {
-		accepted := h.admits(ratelimit.Load{AllConnections: 1, Connection: 1}, 1)
+		accepted := h.pipeline.Admits(ratelimit.Load{AllConnections: 1, Connection: 1}, 1)
 		if !accepted {
 			refused++
 			continue
 		}
-		h.backlog.add(1)
+		h.Started(-1) // This stands for Enqueue, whose worker would not keep to the fake clock.
 		h.Submit(h.now, data,
-			&replyTarget{ctx: context.Background(), kind: protocol.KindNonce, units: 1, reply: func(any, error) {}})
+			&pipeline.Request{Ctx: context.Background(), Terms: &protocol.Request{Kind: protocol.KindNonce}, Units: 1, Reply: func(any, error) {}})
 		h.Started(1)
 	}
 	return refused
@@ -103,7 +104,7 @@ func (h *harness) load(duration time.Duration, perTick int) (refused int) {
 func (h *harness) wantFullCapacity(t *testing.T) {
 	t.Helper()
 	h.load(forwarder.UnknownAfter+2*time.Second, 0)
-	if backlog := h.backlog.units.Load(); backlog != 0 {
+	if backlog := h.pipeline.Backlog(); backlog != 0 {
 		t.Fatalf("with nothing under way, the backlog is %d", backlog)
 	}
 }

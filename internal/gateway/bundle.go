@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/pipeline"
 	"github.com/keelhaul/keelhaul/internal/gateway/resolver"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
@@ -36,9 +37,9 @@ func (g *gateway) prepareBundle(ctx context.Context, params []*fastjson.Value, w
 		return g.refuseUnder(rules, err)
 	}
 	r.MayWaitForGap = waitsForGap
-	p := newPendingRequest(ctx, r)
+	p := pipeline.NewRequest(ctx, r)
 	if hasSealed {
-		p.unlessRepeat = resolver.ErrLastBlockSealed
+		p.UnlessRepeat = resolver.ErrLastBlockSealed
 	}
 	return func(reply jsonrpc.Reply) {
 		g.enqueue(p, func(result any, err error) {

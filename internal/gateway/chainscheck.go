@@ -94,7 +94,7 @@ func (c *chainsCheck) take() (questions []chainsQuestion) {
 // presentChains returns the rules with the chains that clients are told of. A gateway that hears no leader may lack one.
 func (g *gateway) presentChains(ctx context.Context) *genesis.Genesis {
 	rules := g.node.Net.Current()
-	if heard := g.lastHeartbeat.Load(); heard == nil || time.Since(heard.at) < leaderSilence {
+	if heard := g.pipeline.Heard(); heard == nil || time.Since(heard.At) < leaderSilence {
 		return rules
 	}
 	return g.chainsCheck.newest(ctx, rules)

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/ethrpc"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+	"github.com/keelhaul/keelhaul/internal/gateway/pipeline"
 	"github.com/keelhaul/keelhaul/internal/gateway/sequenced"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -28,20 +29,18 @@ import (
 // backend of the wallet endpoints.
 type gateway struct {
 	// The Forwarder may be used only on the event loop.
-	*forwarder.Forwarder[*replyTarget]
+	*forwarder.Forwarder[*pipeline.Request]
 	// submittedUnits counts all that the Forwarder has been given. It too belongs to the event loop.
 	submittedUnits int64
 
 	node     *node.Node
 	metrics  *metrics
-	backlog  backlog
-	recovery recoveryQueue
+	pipeline *pipeline.Pipeline
 	stalls   stallWatch
 	sockets  *jsonrpc.Sockets
 	feed     *sequenced.Feed
 	wallets  *ethrpc.Endpoints
 	history  history
-	trials   trialLines
 	// chainsCheck comes before each answer that there is no such chain.
 	chainsCheck *chainsCheck
 	// senderLimits limits the rate of new promises for each sender's account.
@@ -51,8 +50,6 @@ type gateway struct {
 	// leaderLog is the Log of the last leader's heartbeat.
 	leaderLog atomic.Uint64
 	slots     slotMemory
-	// lastHeartbeat is nil until a leader has been heard.
-	lastHeartbeat atomic.Pointer[heardHeartbeat]
 	// bookEnd is Forwarder.BookEnd, as of the last results.
 	bookEnd atomic.Pointer[protocol.BookEnd]
 	// nextHeartbeat is nil while no call waits for the leader's next heartbeat.
@@ -65,38 +62,9 @@ type awaitedHeartbeat struct {
 	slots   []protocol.OpenSlot
 }
 
-// A replyTarget holds what the gateway needs to answer a request once the Forwarder has ended the request.
-type replyTarget struct {
-	// ctx is the context of the client's call, which ends when the client has gone.
-	ctx     context.Context
-	kind    protocol.RequestKind
-	request *protocol.Request
-	// call, if it is set, holds the request, and stands for its receipt in the reply.
-	call *reusedCall
-	// isPayment is set if a wallet asks for a promise. A wallet takes each success for one more payment, so a promise
-	// that another call has won must not look like a success.
-	isPayment bool
-	// unlessRepeat is the gateway's own refusal, if it has one. A repeat must get its promise all the same, so the leader is
-	// asked only for that.
-	unlessRepeat error
-	// hurried has the chain to which a query asks the leader to send the gathered legs.
-	hurried protocol.ChainFilter
-	// sender is the sender of the request's first leg.
-	sender common.Address
-	// hints has an ethtx.Hint for each transaction that is forwarded.
-	hints []byte
-	// units is how much the request adds to the backlog.
-	units int64
-	// decoded is when the request's senders had been recovered. Only a metric uses it.
-	decoded time.Time
-	// reply answers the client. The result is a *promise.Receipt, nil if a lookup found none, a uint64 nonce, a
-	// *uint256.Int balance, or a *protocol.Quote.
-	reply jsonrpc.Reply
-}
-
 func newGateway(n *node.Node) *gateway {
 	g := &gateway{
-		Forwarder:    forwarder.New[*replyTarget](n.Transport, rand.Uint64()),
+		Forwarder:    forwarder.New[*pipeline.Request](n.Transport, rand.Uint64()),
 		node:         n,
 		metrics:      newMetrics(n),
 		chainsCheck:  &chainsCheck{network: n.Net},
@@ -106,15 +74,12 @@ func newGateway(n *node.Node) *gateway {
 	}
 	g.wallets = ethrpc.NewEndpoints(n.Net, g)
 	g.history = g.newHistory()
-	g.trials.byConnection = map[uint64]*trialLine{}
-	g.IsAbandoned = func(t *replyTarget) bool { return t.ctx.Err() != nil }
-	g.HintsOf = func(t *replyTarget) []byte { return t.hints }
-	g.AwaitedChains = func(t *replyTarget) protocol.ChainFilter { return t.request.AwaitedChains() | t.hurried }
+	g.pipeline = pipeline.New(g, pipeline.Workers())
+	g.IsAbandoned = func(r *pipeline.Request) bool { return r.Ctx.Err() != nil }
+	g.HintsOf = (*pipeline.Request).Hints
+	g.AwaitedChains = func(r *pipeline.Request) protocol.ChainFilter { return r.Terms.AwaitedChains() | r.Hurried }
+	g.OnWait, g.OnHeld = g.pipeline.NoteWait, g.pipeline.NoteHeld
 	g.SendNow = n.Transport.SendNow
-	g.recovery.onBatch = g.dispatchBatch
-	g.recovery.allowed = maxBacklog
-	g.recovery.freeWorkers = recoveryWorkers()
-	g.recovery.origin.Run = rand.Uint64()
 	return g
 }
 
@@ -128,17 +93,13 @@ func (g *gateway) Receive(now time.Time, from string, message any) {
 		g.leaderLog.Store(uint64(heartbeat.Log))
 		g.slots.note(now, heartbeat.Slots, g.node.Net.Tuning.Cutoff)
 		g.feed.NoteNext(now, heartbeat.NextSequence)
-		g.lastHeartbeat.Store(&heardHeartbeat{Heartbeat: heartbeat, at: now, rules: g.node.Net.Current()})
-		g.noteRestarts()
-		if heartbeat.IsOutbid {
-			g.recovery.excuse(now)
-		}
+		g.pipeline.Hear(now, heartbeat)
 		if awaited := g.nextHeartbeat.Swap(nil); awaited != nil {
 			awaited.slots = g.Slots()
 			close(awaited.arrived)
 		}
 	} else if isHeartbeat && heartbeat.HandsOver {
-		g.noteHandOver(now)
+		g.pipeline.NoteHandOver(now)
 	}
 }
 
@@ -158,9 +119,10 @@ func (g *gateway) Flush(now time.Time) {
 	if g.stalls.isTickOverdue(now) {
 		g.Tick(now) // The requests that expired during a stall must end before anything is sent.
 	}
-	if results := g.Forwarder.Flush(now); len(results) > 0 {
+	if answered := g.Forwarder.Flush(now); len(answered) > 0 {
 		g.bookEnd.Store(g.BookEnd())
-		g.release(now, results)
+		results, refused := g.pipeline.Settle(now, answered)
+		g.NoteRefused(refused)
 		for i := range results {
 			g.chargeSender(now, &results[i])
 			chargeRefusal(&results[i])
@@ -168,29 +130,29 @@ func (g *gateway) Flush(now time.Time) {
 		for group := range slices.Chunk(results, repliesPerGoroutine) {
 			go g.sendReplies(now, newReplyGroup(group))
 		}
-		g.Reuse(results)
+		g.Reuse(answered)
 	}
-	g.recovery.allow(now, g.submittedUnits+g.Room(now))
-	g.metrics.backlog.Set(float64(g.Backlog() + g.recovery.length()))
+	g.pipeline.Allow(now, g.submittedUnits+g.Room(now))
+	g.metrics.backlog.Set(float64(g.Backlog() + g.pipeline.Queued()))
 }
 
 // chargeSender charges a new promise to its sender's rate limit. Anyone can send a request again, so a repeat must not
 // use up the sender's rate.
-func (g *gateway) chargeSender(now time.Time, r *forwarder.Result[*replyTarget]) {
-	if len(r.Outcome.Statement) > 0 && !r.Outcome.IsRepeat {
-		g.senderLimits.Charge(now, r.Tag.sender)
+func (g *gateway) chargeSender(now time.Time, r *pipeline.Result) {
+	if txs := r.Tag.Terms.Txs; len(txs) > 0 && len(r.Outcome.Statement) > 0 && !r.Outcome.IsRepeat {
+		g.senderLimits.Charge(now, txs[0].From)
 	}
 }
 
 // A replyGroup holds the results that one goroutine replies to.
 type replyGroup struct {
-	results []forwarder.Result[*replyTarget]
+	results []pipeline.Result
 	reader  outcomeReader
 }
 
 var replyGroups = sync.Pool{New: func() any { return new(replyGroup) }}
 
-func newReplyGroup(results []forwarder.Result[*replyTarget]) *replyGroup {
+func newReplyGroup(results []pipeline.Result) *replyGroup {
 	group := replyGroups.Get().(*replyGroup)
 	group.results = append(group.results[:0], results...)
 	return group
@@ -202,16 +164,16 @@ func (g *gateway) sendReplies(answered time.Time, group *replyGroup) {
 	defer replyGroups.Put(group)
 	defer clear(results)
 	reader.genesis, reader.batch = g.node.Net.Current(), nil
-	heard := g.lastHeartbeat.Load()
+	heard := g.pipeline.Heard()
 	reader.needsUpgrade = heard != nil && heard.NeedsUpgrade
 	for i := range results {
 		target := results[i].Tag
 		result, err := reader.replyTo(&results[i])
-		if target.kind != protocol.KindPromise {
-			target.reply(result, err)
+		if target.Terms.Kind != protocol.KindPromise {
+			target.End(result, err)
 			continue
 		}
-		g.metrics.forward.Observe(answered.Sub(target.decoded).Seconds())
+		g.metrics.forward.Observe(answered.Sub(target.ForwardedAt()).Seconds())
 		g.finish(target, &results[i].Outcome, result, err)
 	}
 }
@@ -230,8 +192,8 @@ func (g *gateway) countRefusals(method jsonrpc.Ordered) jsonrpc.Ordered {
 
 // Promise implements ethrpc.Backend. It forwards a wallet's request without waiting for the answer.
 func (g *gateway) Promise(ctx context.Context, r *protocol.Request, reply func(*promise.Receipt, error)) {
-	p := newPendingRequest(ctx, r)
-	p.isPayment = true
+	p := pipeline.NewRequest(ctx, r)
+	p.IsPayment = true
 	g.enqueue(p, func(result any, err error) {
 		receipt, _ := result.(*promise.Receipt)
 		reply(receipt, err)
@@ -265,9 +227,9 @@ func (g *gateway) LatestReceipt(ctx context.Context, txHash common.Hash) (*promi
 // a query. A leader of release 5 tells the cursor only in its next heartbeat, which follows the answer on their connection.
 // The caller waits until the chain has those legs, so the query asks the leader to send them at once.
 func (g *gateway) CommitCursor(ctx context.Context, chain int) (cursor protocol.Cursor, err error) {
-	p := newPendingRequest(ctx, &protocol.Request{Kind: protocol.KindReceipt})
+	p := pipeline.NewRequest(ctx, &protocol.Request{Kind: protocol.KindReceipt})
 	if chains := g.node.Net.Current().Chains; 0 <= chain && chain < len(chains) {
-		p.hurried = protocol.ChainFilterOf(chains[chain].ChainID)
+		p.Hurried = protocol.ChainFilterOf(chains[chain].ChainID)
 	}
 	if _, err := g.ask(p); err != nil {
 		return cursor, err
@@ -297,18 +259,18 @@ func (g *gateway) CommitCursor(ctx context.Context, chain int) (cursor protocol.
 // query forwards a query for a call that the JSON-RPC server has not shown to the load shedder, and waits for the
 // answer. The query passes the load shedder here, and counts in its client's load.
 func (g *gateway) query(ctx context.Context, r *protocol.Request) (any, error) {
-	return g.ask(newPendingRequest(ctx, r))
+	return g.ask(pipeline.NewRequest(ctx, r))
 }
 
 // ask is query for a request that is ready to be enqueued.
-func (g *gateway) ask(p *pendingRequest) (any, error) {
-	ctx := p.ctx
+func (g *gateway) ask(p *pipeline.Request) (any, error) {
+	ctx := p.Ctx
 	task := fairqueue.Of(ctx)
 	task.Pause()
 	defer task.Resume()
 	client := ratelimit.Of(ctx)
-	defer client.End(p.units)
-	if !g.admits(client.Begin(p.units), p.units) {
+	defer client.End(p.Units)
+	if !g.pipeline.Admits(client.Begin(p.Units), p.Units) {
 		return nil, refusal.Overloaded
 	}
 	var result any
@@ -317,7 +279,7 @@ func (g *gateway) ask(p *pendingRequest) (any, error) {
 		result = answer
 		answered <- err
 	})
-	g.Started(p.units)
+	g.Started(p.Units)
 	select {
 	case err := <-answered:
 		return result, err

@@ -29,6 +29,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/gateway/pipeline"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -371,7 +372,7 @@ func TestPipelinedRequestsKeepTheirOrderThroughAFailover(t *testing.T) {
 
 func TestOverloadIsRefusedBeforeDecoding(t *testing.T) {
 	g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
-	g.backlog.add(maxBacklog)
+	g.setBacklog(pipeline.MaxBacklog)
 	answer := httptest.NewRecorder()
 	g.server().ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/",
 		strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"keelhaul_promise"}`)))
@@ -389,22 +390,22 @@ func TestInvalidJSONIsMalformedEvenInOverload(t *testing.T) {
 		backlog    int64
 		text, want string
 	}{
-		{maxBacklog, `{"jsonrpc":"2.0","id":7,"method":"keelhaul_promise","params":[1]}`, refused},
-		{maxBacklog, `{"jsonrpc":"2.0","id":7,"method":"keelhaul_promise","params":[1.2.3]}`, notJSON},
-		{maxBacklog, `{"jsonrpc":"2.0","id":7.7.7,"method":"keelhaul_promise"}`, notJSON},
-		{maxBacklog, `{"jsonrpc":"2.0","id":"\x","method":"keelhaul_promise"}`, notJSON},
-		{maxBacklog, `{"jsonrpc":"2.0","method":"keelhaul_promise","params":[1.2.3]}`, notJSON},
-		{maxBacklog, `[{"jsonrpc":"2.0","id":7,"method":"keelhaul_promise","params":[1.2.3]}]`, notJSON},
+		{pipeline.MaxBacklog, `{"jsonrpc":"2.0","id":7,"method":"keelhaul_promise","params":[1]}`, refused},
+		{pipeline.MaxBacklog, `{"jsonrpc":"2.0","id":7,"method":"keelhaul_promise","params":[1.2.3]}`, notJSON},
+		{pipeline.MaxBacklog, `{"jsonrpc":"2.0","id":7.7.7,"method":"keelhaul_promise"}`, notJSON},
+		{pipeline.MaxBacklog, `{"jsonrpc":"2.0","id":"\x","method":"keelhaul_promise"}`, notJSON},
+		{pipeline.MaxBacklog, `{"jsonrpc":"2.0","method":"keelhaul_promise","params":[1.2.3]}`, notJSON},
+		{pipeline.MaxBacklog, `[{"jsonrpc":"2.0","id":7,"method":"keelhaul_promise","params":[1.2.3]}]`, notJSON},
 		{0, `{"jsonrpc":"2.0","id":7,"method":"keelhaul_promise","params":[1.2.3]}`, notJSON},
 	} {
 		g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
-		g.backlog.add(c.backlog)
+		g.setBacklog(c.backlog)
 		answer := httptest.NewRecorder()
 		g.server().ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(c.text)))
 		if !strings.HasPrefix(answer.Body.String(), c.want) {
 			t.Errorf("with a backlog of %d, %s got %s", c.backlog, c.text, answer.Body)
 		}
-		if backlog := g.backlog.units.Load(); backlog != c.backlog {
+		if backlog := g.pipeline.Backlog(); backlog != c.backlog {
 			t.Errorf("%s changed the backlog from %d to %d", c.text, c.backlog, backlog)
 		}
 	}

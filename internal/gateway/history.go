@@ -78,7 +78,7 @@ func (g *gateway) WereOverridden() bool { return g.leaderLog.Load() > 0 }
 // lostUntilMs returns a time after which no promise was made that an override or a recovery may have lost, or 0.
 func (g *gateway) lostUntilMs() (untilMs uint64) {
 	rules := g.node.Net.Current()
-	if heard := g.lastHeartbeat.Load(); heard != nil {
+	if heard := g.pipeline.Heard(); heard != nil {
 		for i := range min(len(heard.Slots), len(rules.Chains)) {
 			if last := heard.Slots[i].LastLostBlock; last > 0 {
 				untilMs = max(untilMs, uint64(rules.SealMs(i, last)))

@@ -17,6 +17,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/pipeline"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -196,7 +197,7 @@ func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 	web := &http.Server{Handler: &jsonrpc.Server{LoadShedder: g, Ordered: map[string]jsonrpc.Ordered{
 		"hold": func(context.Context, []*fastjson.Value) (jsonrpc.Start, error) {
 			return func(reply jsonrpc.Reply) {
-				g.backlog.add(1) // The gateway's own methods do the same.
+				g.Started(-1) // The gateway's own methods add their requests too.
 				held <- reply
 			}, nil
 		},
@@ -213,10 +214,10 @@ func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 	answered := make(chan string)
 	go func() { answered <- s.postFrom("127.0.0.2", "", calls(500, "hold")) }()
 	first := <-held
-	for len(held) < 499 || g.backlog.units.Load() > 500 { // Wait until all 500 calls have started.
+	for len(held) < 499 || g.pipeline.Backlog() > 500 { // Wait until all 500 calls have started.
 		time.Sleep(time.Millisecond)
 	}
-	g.backlog.units.Store(maxBacklog - 250)
+	g.setBacklog(pipeline.MaxBacklog - 250)
 	s.wantFrom("127.0.0.2", "", calls(3, "work"), `"reason":"overloaded"`, 3)
 	s.wantFrom("127.0.0.3", "", calls(125, "work"), `"reason":"block_full"`, 125)
 	first(nil, nil)
@@ -225,6 +226,6 @@ func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 	}
 	<-answered
 	// This backlog accepts three calls only if neither the answered nor the refused calls have left any load behind.
-	g.backlog.units.Store(maxBacklog - 2*3)
+	g.setBacklog(pipeline.MaxBacklog - 2*3)
 	s.wantFrom("127.0.0.2", "", calls(3, "work"), `"reason":"block_full"`, 3)
 }

@@ -68,7 +68,7 @@ func (g *gateway) promiseMethod(ctx context.Context, params []*fastjson.Value) (
 	if err := readPromiseRequest(rules, params, &call.request, &call.raw); err != nil {
 		return g.refuseUnder(rules, err)
 	}
-	call.pending.begin(ctx, &call.request).call = call
+	call.pending.Begin(ctx, &call.request).Owner = call
 	return func(reply jsonrpc.Reply) { g.enqueue(&call.pending, reply) }, nil
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+	"github.com/keelhaul/keelhaul/internal/gateway/pipeline"
 	"github.com/keelhaul/keelhaul/internal/gateway/resolver"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
@@ -43,22 +44,23 @@ type outcomeReader struct {
 
 // replyTo returns the result and the error with which to answer a request that has ended. A payment that is already
 // known has both, and so has the nonce of a sender that is recovering.
-func (r *outcomeReader) replyTo(ended *forwarder.Result[*replyTarget]) (any, error) {
-	kind := ended.Tag.kind
-	if ended.Tag.unlessRepeat != nil {
+func (r *outcomeReader) replyTo(ended *pipeline.Result) (any, error) {
+	kind := ended.Tag.Terms.Kind
+	if ended.Tag.UnlessRepeat != nil {
 		kind = protocol.KindReceipt
 	}
-	result, err := r.read(kind, &ended.Outcome, ended.Batches, ended.Tag.call)
+	call, _ := ended.Tag.Owner.(*reusedCall)
+	result, err := r.read(kind, &ended.Outcome, ended.Batches, call)
 	switch {
 	case kind == protocol.KindNonce && ended.Outcome.Refusal == refusal.SenderRecovering:
 		return ended.Outcome.NextNonce(), err
-	case ended.Outcome.Refusal == refusal.BundleRequired && ended.Tag.request.AwaitsRelease7(r.genesis):
+	case ended.Outcome.Refusal == refusal.BundleRequired && ended.Tag.Terms.AwaitsRelease7(r.genesis):
 		return nil, errAwaitsRelease7
 	case err != nil:
-		return nil, err
-	case result == nil && ended.Tag.unlessRepeat != nil:
-		return nil, ended.Tag.unlessRepeat
-	case ended.Tag.isPayment && ended.Outcome.IsRepeat:
+		return nil, ended.Tag.Explain(err)
+	case result == nil && ended.Tag.UnlessRepeat != nil:
+		return nil, ended.Tag.UnlessRepeat
+	case ended.Tag.IsPayment && ended.Outcome.IsRepeat:
 		return result, refusal.AlreadyKnown
 	}
 	return result, nil
@@ -66,11 +68,11 @@ func (r *outcomeReader) replyTo(ended *forwarder.Result[*replyTarget]) (any, err
 
 // finish answers a request for a promise that the Forwarder has ended. Every refusal of such a request passes through
 // here, whichever method took it.
-func (g *gateway) finish(target *replyTarget, o *protocol.Outcome, result any, err error) {
+func (g *gateway) finish(target *pipeline.Request, o *protocol.Outcome, result any, err error) {
 	switch {
 	case err != nil:
 		refused := &resolver.Refusal{
-			Request: target.request, Err: err, IsPayment: target.isPayment,
+			Request: target.Terms, Err: err, IsPayment: target.IsPayment,
 			Nonces: o.Nonces, Leg: int(o.Leg), MayHaveBroken: o.MayHaveBroken, OverriddenAtMs: o.OverriddenAtMs,
 			NeverPromised: o.NeverPromised,
 		}
@@ -78,12 +80,12 @@ func (g *gateway) finish(target *replyTarget, o *protocol.Outcome, result any, e
 			go g.finishOnceChecked(target, func(ctx context.Context) (any, error) { return g.checkRefusal(ctx, target, refused) })
 			return
 		}
-	case target.request.AwaitsDelivery && g.wallets.Resolver.MayHaveMissed(promiseIn(result)):
+	case target.Terms.AwaitsDelivery && g.wallets.Resolver.MayHaveMissed(promiseIn(result)):
 		go g.finishOnceChecked(target, func(ctx context.Context) (any, error) { return g.checkDelivered(ctx, result) })
 		return
 	}
 	g.metrics.count(err)
-	target.reply(result, err)
+	target.End(result, err)
 }
 
 // promiseIn returns the promise of a result that outcomeReader.read has given to a request for one.
@@ -95,25 +97,25 @@ func promiseIn(result any) *promise.Promise {
 }
 
 // finishOnceChecked answers a request with what check finds out from other nodes.
-func (g *gateway) finishOnceChecked(target *replyTarget, check func(context.Context) (any, error)) {
+func (g *gateway) finishOnceChecked(target *pipeline.Request, check func(context.Context) (any, error)) {
 	// The call's own task may be serving the other calls of its batch. A client that has closed only its sending side
 	// still waits for the answer.
-	task := ratelimit.Of(target.ctx).NewTask()
-	ctx, cancel := context.WithCancel(fairqueue.With(context.WithoutCancel(target.ctx), task))
+	task := ratelimit.Of(target.Ctx).NewTask()
+	ctx, cancel := context.WithCancel(fairqueue.With(context.WithoutCancel(target.Ctx), task))
 	defer cancel()
 	defer context.AfterFunc(ratelimit.Of(ctx).Connection(), cancel)()
 	result, err := check(ctx)
 	task.End()
 	g.metrics.count(err)
-	target.reply(result, err)
+	target.End(result, err)
 }
 
 // checkRefusal returns the true answer to a request whose refusal may hide that it was carried out before.
-func (g *gateway) checkRefusal(ctx context.Context, target *replyTarget, refused *resolver.Refusal) (any, error) {
+func (g *gateway) checkRefusal(ctx context.Context, target *pipeline.Request, refused *resolver.Refusal) (any, error) {
 	timeout := statusTimeout
 	// A wallet asks no other gateway, and does not ask again. And no other gateway would learn a nonce sooner.
-	if target.isPayment || refused.Nonces == protocol.NoncesUnsettled && errors.Is(refused.Err, refusal.NonceTooLow) {
-		timeout = max(timeout, forwarder.UnknownAfter-time.Since(target.decoded))
+	if target.IsPayment || refused.Nonces == protocol.NoncesUnsettled && errors.Is(refused.Err, refusal.NonceTooLow) {
+		timeout = max(timeout, forwarder.UnknownAfter-time.Since(target.ForwardedAt()))
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -121,7 +123,7 @@ func (g *gateway) checkRefusal(ctx context.Context, target *replyTarget, refused
 	switch {
 	case earlier == nil:
 		return nil, err
-	case target.request.AwaitsDelivery:
+	case target.Terms.AwaitsDelivery:
 		return nil, errHasBroken(earlier)
 	}
 	return g.answerWith(ctx, earlier)
@@ -210,8 +212,6 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 		}
 		detail := fmt.Sprintf("on %s, unless the transaction offers %d wei a gas", chain.Name, o.MinGasPrice())
 		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, MinGasPrice: o.MinGasPrice()}
-	case refusal.Contended:
-		return &outdatedTrial{o.Refusal.Because("on %s", chain.Name), int(o.Chain), o.OpenBlock()}
 	case refusal.BundleRequired:
 		return o.Refusal.Because("txs[%d] is bound to other legs or terms", o.Leg)
 	case refusal.Unsupported:
@@ -227,7 +227,7 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 		}
 		return o.Refusal.Because("no fee buys a penalty above %s wei", r.genesis.MaxPenalty.Dec())
 	case refusal.InsufficientFunds, refusal.BlockFull, refusal.AccountBusy, refusal.SenderRecovering,
-		refusal.ChainLagging, refusal.TooEarly:
+		refusal.ChainLagging, refusal.TooEarly, refusal.Contended:
 		return o.Refusal.Because("on %s", chain.Name)
 	}
 	return o.Refusal

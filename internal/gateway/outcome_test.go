@@ -9,11 +9,12 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+	"github.com/keelhaul/keelhaul/internal/gateway/pipeline"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
@@ -38,8 +39,8 @@ func TestARepeatCostsItsSenderNothingAtAGatewayThatHasSeenNoPromise(t *testing.T
 	h := newHarness()
 	h.senderLimits = ratelimit.NewSenders(1)
 	now := time.Now()
-	h.chargeSender(now, &forwarder.Result[*replyTarget]{
-		Tag:     new(replyTarget),
+	h.chargeSender(now, &pipeline.Result{
+		Tag:     &pipeline.Request{Terms: &protocol.Request{Txs: make([]ethtx.Tx, 1)}},
 		Outcome: protocol.Outcome{IsRepeat: true, Number: 5, Statement: []byte{1}},
 	})
 	if !h.senderLimits.Allow(now, common.Address{}) {

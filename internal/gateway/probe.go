@@ -12,7 +12,7 @@ const timingLife = time.Second
 // tellingLeaderTiming adds the round trip to the leader to the answer of an empty request, by which clients choose a gateway.
 func (g *gateway) tellingLeaderTiming(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if last := g.lastHeartbeat.Load(); r.Method == http.MethodGet && last != nil && time.Since(last.at) < timingLife {
+		if last := g.pipeline.Heard(); r.Method == http.MethodGet && last != nil && time.Since(last.At) < timingLife {
 			w.Header().Set("Server-Timing", fmt.Sprintf("leader;dur=%.1f", float64(last.RoundTripUs)/1000))
 			w.Header().Set("Access-Control-Expose-Headers", "Server-Timing")
 		}

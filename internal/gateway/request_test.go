@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
 	"math/big"
@@ -45,9 +45,12 @@ func read(params string) (r protocol.Request, err error) {
 	if err = readPromiseRequest(defaults, fastjson.MustParse(params).GetArray(), &r, new([]byte)); err != nil {
 		return r, err
 	}
-	e := newPendingRequest(context.Background(), &r)
-	recoverSenders([]*pendingRequest{e})
-	return r, e.err
+	txs, errs := make([]*ethtx.Tx, len(r.Txs)), make([]error, len(r.Txs))
+	for i := range txs {
+		txs[i] = &r.Txs[i]
+	}
+	ethtx.RecoverAll(txs, errs)
+	return r, cmp.Or(errs...)
 }
 
 func TestEveryDocumentedBadRequest(t *testing.T) {

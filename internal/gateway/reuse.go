@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/gateway/pipeline"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -19,7 +20,7 @@ const (
 // so that the garbage collector seldom runs (journal/gateway-garbage.md). That happens only once the receipt has been
 // encoded, when nothing else refers to the call. Any other ending leaves it to the collector.
 type reusedCall struct {
-	pending pendingRequest
+	pending pipeline.Request
 	request protocol.Request
 	// raw holds the bytes of the request's transactions.
 	raw     []byte
@@ -30,7 +31,7 @@ var reusedCalls = sync.Pool{New: func() any { return new(reusedCall) }}
 
 // newReusedCall returns a call that is zero, except for the capacity of its slices.
 func (g *gateway) newReusedCall() *reusedCall {
-	if g.backlog.units.Load() > maxReusingBacklog {
+	if g.pipeline.Backlog() > maxReusingBacklog {
 		return new(reusedCall)
 	}
 	return reusedCalls.Get().(*reusedCall)
@@ -45,7 +46,7 @@ func (c *reusedCall) Release() {
 		return
 	}
 	clear(c.request.Txs)
-	c.pending = pendingRequest{replyTarget: replyTarget{hints: c.pending.hints[:0]}, data: c.pending.data[:0]}
+	c.pending.Reset()
 	c.request, c.raw = protocol.Request{Txs: c.request.Txs[:0]}, c.raw[:0]
 	reusedCalls.Put(c)
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 
+	"github.com/keelhaul/keelhaul/internal/gateway/pipeline"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/poll"
 )
@@ -13,7 +14,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	g := newGateway(n)
 	ctx = g.contextUntilDrained(ctx)
 	root := g.server()
-	root.Poller, err = poll.Start(ctx, pollRoundSpacing, g.recovery.runPollRound)
+	root.Poller, err = poll.Start(ctx, pipeline.PollRoundSpacing, g.pipeline.RunPollRound)
 	if err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func (g *gateway) IsClosed(chain int) bool { return g.slots.isClosed[chain].Load
 
 // FinalInBook implements ethrpc.Backend.
 func (g *gateway) FinalInBook(chain int) promise.BlockNumber {
-	if heard := g.lastHeartbeat.Load(); heard != nil && chain < len(heard.Slots) {
+	if heard := g.pipeline.Heard(); heard != nil && chain < len(heard.Slots) {
 		return heard.Slots[chain].FinalBlock
 	}
 	return 0

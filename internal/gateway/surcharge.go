@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+	"github.com/keelhaul/keelhaul/internal/gateway/pipeline"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
@@ -10,13 +10,13 @@ import (
 // pays refusalSurcharge times its units more.
 const largeUnits, refusalSurcharge = 8, 4
 
-func chargeRefusal(r *forwarder.Result[*replyTarget]) {
+func chargeRefusal(r *pipeline.Result) {
 	switch r.Outcome.Refusal {
 	case refusal.None, refusal.OutcomeUnknown, refusal.Unavailable, refusal.Overloaded, refusal.ChainLagging,
 		refusal.SenderRecovering, refusal.AccountLimit, refusal.Pruned: // The client is not the cause.
 	default:
-		if r.Tag.units >= largeUnits && r.Outcome.Refusal.Kind() != refusal.NoCapacity { // Others use up capacity too.
-			ratelimit.Of(r.Tag.ctx).Surcharge(refusalSurcharge * r.Tag.units)
+		if r.Tag.Units >= largeUnits && r.Outcome.Refusal.Kind() != refusal.NoCapacity { // Others use up capacity too.
+			ratelimit.Of(r.Tag.Ctx).Surcharge(refusalSurcharge * r.Tag.Units)
 		}
 	}
 }

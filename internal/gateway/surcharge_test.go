@@ -7,7 +7,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+	"github.com/keelhaul/keelhaul/internal/gateway/pipeline"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
@@ -25,8 +25,8 @@ func TestALargeRequestThatTheBookRefusesCostsItsClientMore(t *testing.T) {
 		hasRateLeft := make(chan bool, 1)
 		server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			refuse := func(units int64) {
-				target := &replyTarget{ctx: r.Context(), units: units}
-				chargeRefusal(&forwarder.Result[*replyTarget]{Tag: target, Outcome: protocol.Outcome{Refusal: reason}})
+				target := &pipeline.Request{Ctx: r.Context(), Units: units}
+				chargeRefusal(&pipeline.Result{Tag: target, Outcome: protocol.Outcome{Refusal: reason}})
 			}
 			for range 4 { // These fit in one burst, like the requests behind an underpriced one.
 				refuse(120)

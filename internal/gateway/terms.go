@@ -17,8 +17,6 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-var errNoLeaderYet = refusal.Unavailable.Because("this gateway has not heard from a leader yet")
-
 func readPenalty(v *fastjson.Value, r *protocol.Request) error {
 	var ok bool
 	r.Penalty, ok = readQuantity(v)

@@ -87,6 +87,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		HasRelease5:     s.book.Rules() >= admission.Rules10,
 		NeedsUpgrade:    s.book.NeedsUpgrade(),
 		HasRelease6:     s.hasRelease6(),
+		HasRelease7:     s.book.Rules() >= admission.Rules12,
 	}
 	var oldestWaiting map[string]protocol.FrameID
 	if heartbeat.Leading {

@@ -80,7 +80,7 @@ type Request struct {
 	// Drafts stand for the transactions that are to be priced. Nobody has signed them.
 	Drafts []ethtx.Tx
 
-	// Demand says whether the legs must succeed. It stays in the gateway, which then sends a Trial, and no MayWait.
+	// Demand says whether the legs must succeed. It stays in the gateway, which then sends a Trial.
 	Demand Demand
 	Trial  *Trial
 
@@ -90,6 +90,9 @@ type Request struct {
 	// the gateway's WebSockets and HTTP requests apart. Both are sent only with MayWait.
 	Client     uint32
 	Connection uint64
+	// ArrivedMs, unless it is 0, is the time on the leader's clock at which the request reached its gateway, plus any time that it
+	// was held there for a chain's restart. The longest wait counts from then.
+	ArrivedMs uint64
 }
 
 // A BlockRange names the acceptable blocks of one chain. Both ends are inclusive, and 0 means no limit.
@@ -141,9 +144,10 @@ const (
 	flagCover   // Penalty and Beneficiary follow
 	flagArrival // ClosedUntilMs follows
 	flagTakesAnyPenalty
-	flagLead  // GatewayLeadMs follows
-	flagTrial // Trial follows
-	allFlags  = 1<<iota - 1
+	flagLead      // GatewayLeadMs follows
+	flagTrial     // Trial follows
+	flagArrivedAt // ArrivedMs follows
+	allFlags      = 1<<iota - 1
 )
 
 func flagIf(isSet bool, flag uint64) uint64 {
@@ -159,7 +163,7 @@ func appendOptions(b []byte, r *Request) []byte {
 	b = wire.AppendUint(b, flagIf(r.AnySalt, flagAnySalt)|flagIf(r.TakesLess, flagTakesLess)|flagIf(r.Renews, flagRenews)|
 		flagIf(r.MayWait, flagMayWait)|flagIf(r.MayWaitForGap, flagMayWaitForGap)|flagIf(hasLimits, flagLimits)|
 		flagIf(r.NamesCover(), flagCover)|flagIf(r.ClosedUntilMs != 0, flagArrival)|flagIf(r.TakesAnyPenalty, flagTakesAnyPenalty)|
-		flagIf(r.GatewayLeadMs != 0, flagLead)|flagIf(r.Trial != nil, flagTrial))
+		flagIf(r.GatewayLeadMs != 0, flagLead)|flagIf(r.Trial != nil, flagTrial)|flagIf(r.ArrivedMs != 0, flagArrivedAt))
 	if r.MayWait {
 		b = wire.AppendUint(wire.AppendUint(b, uint64(r.Client)), r.Connection)
 	}
@@ -180,6 +184,9 @@ func appendOptions(b []byte, r *Request) []byte {
 	}
 	if r.Trial != nil {
 		b = appendTrial(b, r.Trial)
+	}
+	if r.ArrivedMs != 0 {
+		b = wire.AppendUint(b, r.ArrivedMs)
 	}
 	return b
 }
@@ -219,7 +226,10 @@ func readOptions(in *wire.Reader, r *Request) {
 		}
 	}
 	if flags&flagTrial != 0 {
-		if r.Trial = readTrial(in); r.MayWait { // No trial outlasts a wait.
+		r.Trial = readTrial(in)
+	}
+	if flags&flagArrivedAt != 0 {
+		if r.ArrivedMs = in.Uint(); r.ArrivedMs == 0 { // NeedsRelease7 would miss such a request.
 			in.Fail()
 		}
 	}
@@ -227,6 +237,22 @@ func readOptions(in *wire.Reader, r *Request) {
 
 // NeedsRelease6 reports whether a replica of release 5 cannot read the request.
 func (r *Request) NeedsRelease6() bool { return r.GatewayLeadMs != 0 || r.Trial != nil }
+
+// NeedsRelease7 reports whether a replica of release 6 cannot read the request.
+func (r *Request) NeedsRelease7() bool { return r.ArrivedMs != 0 || r.Trial != nil && r.MayWait }
+
+const (
+	// GapWaitMs is how long a request waits for the nonces before its own to reach the book.
+	GapWaitMs = 3000
+	// MaxSlotsAwaited is for how many slots of Genesis.SlotMs a request may wait for its first acceptable block, on any
+	// chain. Gateways and clients have one timeout for all chains.
+	MaxSlotsAwaited = 4
+)
+
+// MaxWaitMs returns a request's longest wait in the book. It lets MaxSlotsAwaited slots pass, or a new promise become final.
+func MaxWaitMs(g *genesis.Genesis) uint64 {
+	return uint64(max(MaxSlotsAwaited*g.SlotMs+500, 2*g.SlotMs+4*g.SettlementBlockMs, GapWaitMs))
+}
 
 // An Origin is a request's place among all that one gateway process has forwarded.
 type Origin struct {

@@ -47,6 +47,8 @@ type Heartbeat struct {
 	NeedsUpgrade bool `pb:"330"`
 	// HasRelease6 says that the sender's book takes the requests that Request.NeedsRelease6 describes.
 	HasRelease6 bool `pb:"320"`
+	// HasRelease7 says the same of Request.NeedsRelease7.
+	HasRelease7 bool `pb:"730"`
 	// Only a gateway of release 5 reads LogEnd and Applied, and vouches by them to the sequencers of its release.
 	// LogEnd is the last entry on the sender's disk, committed or not. If the disk has none, it is the last of its log.
 	LogEnd Basis `pb:"210"`

@@ -359,7 +359,7 @@ func (b *Book) orEarlierPromise(r *protocol.Request, decision Decision) Decision
 // rememberedThroughAWait returns the time of the oldest promise that keeps a waiting request from getting a second one. An
 // older promise is no answer to that request, which may yet be admitted.
 func (b *Book) rememberedThroughAWait() uint64 {
-	return max(b.ClockMs+maxWaitMs(b.genesis), retryWindowMs) - retryWindowMs
+	return max(b.ClockMs+protocol.MaxWaitMs(b.genesis), retryWindowMs) - retryWindowMs
 }
 
 // admit gives the promise that check has planned, and adds it to batch. It cannot fail, except by an assertion.

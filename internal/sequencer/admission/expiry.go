@@ -75,23 +75,26 @@ func (b *Book) HasExpiryIn(e *Entry, fromMs, toMs uint64, leads ...ClockLead) bo
 }
 
 // isTooFarOff reports whether one of a request's first blocks is further ahead than a request may wait.
-func (b *Book) isTooFarOff(r *protocol.Request) bool {
-	return slices.ContainsFunc(r.Blocks, func(blocks protocol.BlockRange) bool {
-		index := b.indexOf(blocks.ChainID)
-		if index < 0 {
-			return false
+func (b *Book) isTooFarOff(r *protocol.Request) bool { return b.chainTooFarOff(r) >= 0 }
+
+// chainTooFarOff returns the index of the chain of such a block, or -1.
+func (b *Book) chainTooFarOff(r *protocol.Request) int {
+	for _, blocks := range r.Blocks {
+		if index := b.indexOf(blocks.ChainID); index >= 0 {
+			if tail, _ := b.chains[index].tail(); blocks.Min > max(tail, b.lastAwaitable(index)) {
+				return index
+			}
 		}
-		tail, _ := b.chains[index].tail()
-		return blocks.Min > max(tail, b.lastAwaitable(index))
-	})
+	}
+	return -1
 }
 
-// lastAwaitable returns the last block of a chain that opens within maxSlotsAwaited.
+// lastAwaitable returns the last block of a chain that opens within protocol.MaxSlotsAwaited.
 func (b *Book) lastAwaitable(chain int) promise.BlockNumber {
 	g := b.genesis
-	last := b.chains[chain].First + g.BlocksIn(chain, maxSlotsAwaited)
+	last := b.chains[chain].First + g.BlocksIn(chain, protocol.MaxSlotsAwaited)
 	if g.Slot(chain) > g.SlotMs { // Not even one whole slot may fit, but the rest of the present one may.
-		last = max(last, g.BlockAt(chain, int64(b.timeMs)+maxSlotsAwaited*g.SlotMs)+1)
+		last = max(last, g.BlockAt(chain, int64(b.timeMs)+protocol.MaxSlotsAwaited*g.SlotMs)+1)
 	}
 	return last
 }

@@ -62,7 +62,7 @@ func TestALookUpDoesNotDenyARequestThatWaits(t *testing.T) {
 	w.refused(refusal.Unavailable, lookUp(true, bundle.Txs[1].Hash))
 	w.refused(refusal.Unavailable, lookUp(true, gap.Txs[0].Hash))
 	finalize()
-	w.pass(gapWaitMs)
+	w.pass(protocol.GapWaitMs)
 	if w.ask(byID).Batch == nil {
 		t.Fatal("the bundle's receipt is not found")
 	}

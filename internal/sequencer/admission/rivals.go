@@ -32,7 +32,7 @@ func (b *Book) turnOf(r *protocol.Request, ref txRef) turn {
 	for i := 0; i < len(r.Txs) && b.Rules >= Rules11; i++ {
 		rivals := b.waiting.byNonce[nonceOf(&r.Txs[i])]
 		earlier := rivals[:min(rivals.search(ref), maxRivals)]
-		if slices.ContainsFunc(earlier, func(w *waiter) bool { return outbids(&r.Txs[i], w.legWithNonceOf(&r.Txs[i])) }) {
+		if slices.ContainsFunc(earlier, func(w *waiter) bool { return r.Txs[i].Outbids(w.legWithNonceOf(&r.Txs[i])) }) {
 			return ahead
 		}
 	}
@@ -48,7 +48,7 @@ func (b *Book) isOutbid(w *waiter) bool {
 		tx := &w.request.Txs[i]
 		rivals := b.waiting.byNonce[nonceOf(tx)]
 		later := rivals[max(rivals.search(w.ref())+1, len(rivals)-maxRivals):]
-		if slices.ContainsFunc(later, func(rival *waiter) bool { return rival != w && outbids(rival.legWithNonceOf(tx), tx) }) {
+		if slices.ContainsFunc(later, func(rival *waiter) bool { return rival != w && rival.legWithNonceOf(tx).Outbids(tx) }) {
 			return true
 		}
 	}
@@ -62,12 +62,6 @@ func (w *waiter) legWithNonceOf(tx *ethtx.Tx) *ethtx.Tx {
 		i++
 	}
 	return &w.request.Txs[i]
-}
-
-// outbids reports whether tx offers no less than other in either of its fee's two limits, and more in one.
-func outbids(tx, other *ethtx.Tx) bool {
-	feeCap, tipCap := tx.FeeCap.Cmp(&other.FeeCap), tx.TipCap.Cmp(&other.TipCap)
-	return min(feeCap, tipCap) >= 0 && max(feeCap, tipCap) > 0
 }
 
 // wakeRivals makes the waiters ready whose nonce a leg has taken, so that they are answered by the same entry.

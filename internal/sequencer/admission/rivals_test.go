@@ -47,7 +47,7 @@ func TestAnEqualFeeStaysBehindAWaitingRequest(t *testing.T) {
 func TestAReplacementTakesThePlaceOfARequestInTheMiddleOfALine(t *testing.T) {
 	w := newWalletRig(t)
 	w.send(w.fromBlock(6, nonce(0)), w.fromBlock(0, nonce(1)), w.fromBlock(0, nonce(2)), w.fromBlock(0, dearer(rival(1))))
-	w.pass(gapWaitMs)
+	w.pass(protocol.GapWaitMs)
 	w.expect("waits waits waits waits")
 	w.windows[ferrow].First = 6
 	w.pass(0)
@@ -59,7 +59,7 @@ func TestARequestYieldsToItsReplacementUntilThatIsDecided(t *testing.T) {
 	for want, event := range map[string]func(*walletRig){
 		"nonce_too_low 7.0":     func(w *walletRig) { w.windows[ferrow].First = 7 },
 		"6.0 expired":           func(w *walletRig) { w.timeOfDayMs += 2 },
-		"unavailable too_early": func(w *walletRig) { w.pass(maxWaitMs(w.genesis)) },
+		"unavailable too_early": func(w *walletRig) { w.pass(protocol.MaxWaitMs(w.genesis)) },
 	} {
 		w := newWalletRig(t)
 		w.timeOfDayMs = uint64(w.genesis.SealMs(ferrow, 4))
@@ -133,7 +133,7 @@ func TestAmongRandomRivalsNobodyWaitsForANonceThatIsTaken(t *testing.T) {
 				}
 			}
 		}
-		w.pass(maxWaitMs(w.genesis))
+		w.pass(protocol.MaxWaitMs(w.genesis))
 		w.expectAnEmptyRoom()
 	}
 	if yielded == 0 {

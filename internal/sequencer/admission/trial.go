@@ -65,3 +65,10 @@ func (c *chain) isUndisturbedSince(tried *protocol.TriedChain, r *protocol.Reque
 	}
 	return true
 }
+
+// outdate refuses a request that check has planned, because it has waited since its trial.
+func (b *Book) outdate(r *protocol.Request) Decision {
+	leg := slices.IndexFunc(b.plan.legs[:len(r.Txs)], func(l plannedLeg) bool { return b.chains[l.chain].IsEVM() })
+	planned := &b.plan.legs[max(leg, 0)]
+	return Decision{Refusal: refusal.Contended, Chain: uint8(planned.chain), Number: uint64(planned.block)}
+}

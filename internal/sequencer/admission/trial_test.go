@@ -69,3 +69,36 @@ func TestAFailedTrialHidesNeitherAnEarlierPromiseNorAnotherRefusal(t *testing.T)
 		t.Errorf("the repeat got %+v", d)
 	}
 }
+
+// tried gives a request a trial on an empty block 5 of Ferrow, which watches no leg.
+func (w *walletRig) tried(r *protocol.Request) *protocol.Request {
+	r.Trial = &protocol.Trial{Watches: protocol.WatchNone, Chains: []protocol.TriedChain{
+		{ChainID: w.genesis.Chains[ferrow].ChainID, After: protocol.Cursor{Block: 5}, Block: 5},
+	}}
+	return r
+}
+
+// Guarantees: G12, G61.
+func TestATriedRequestWaitsAsAnyOtherAndNoTrialOutlastsTheWait(t *testing.T) {
+	w := newWalletRig(t)
+	failed := w.fromBlock(6, spend{from: 2})
+	failed.Trial = &protocol.Trial{HasFailed: true}
+	w.send(w.fromBlock(6, nonce(0)), w.tried(w.fromBlock(0, rival(0))), w.tried(w.fromBlock(0, nonce(1))), failed)
+	w.expect("waits waits waits waits")
+	w.windows[ferrow].First = 6
+	w.pass(0)
+	w.expect("6.0 nonce_too_low contended contended")
+	if w.outcomes[3].Number != 6 {
+		t.Errorf("the next trial is to be in block %d", w.outcomes[3].Number)
+	}
+	w.expectAnEmptyRoom()
+}
+
+func TestATriedRequestThatACreditCoversIsNotToldThatItLacksFunds(t *testing.T) {
+	w := newWalletRig(t)
+	w.credit()
+	mayNotWait := w.tried(w.call(onCredit))
+	mayNotWait.MayWait, mayNotWait.MayWaitForGap = false, false
+	w.send(mayNotWait, w.fromBlock(1000, onCredit), w.tried(w.call(onCredit)))
+	w.expect("unavailable too_early waits")
+}

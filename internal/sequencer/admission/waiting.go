@@ -3,7 +3,6 @@ package admission
 import (
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/promise"
@@ -20,25 +19,14 @@ import (
 //     the gap is filled, it holds up later requests as in rule 2.
 //  4. A request that waits goes on waiting while one of its chains restarts.
 //  5. A request that outbids a waiting one for its nonce goes ahead of it, as rivals.go describes.
-//  6. Every wait ends within maxWaitMs of the request's arrival.
+//  6. Every wait ends within protocol.MaxWaitMs of the request's arrival, which is that at its gateway if the request says when that was.
+//  7. No trial outlasts a wait. Such a request is refused as contended in place of its promise, and its gateway tries it again.
 //
 // So a request waits only for time or for earlier requests, except under rules 3 and 5. A waiting request
 // reserves nothing. It is decided under the block windows of the entry in which its wait ends.
 
-const (
-	// gapWaitMs is how long a request waits for the nonces before its own to reach the book.
-	gapWaitMs = 3000
-	// maxSlotsAwaited is for how many slots of Genesis.SlotMs a request may wait for its first acceptable block, on any
-	// chain. Gateways and clients have one timeout for all chains.
-	maxSlotsAwaited = 4
-	// maxResumedLegs bounds the work that one entry does for waiting requests.
-	maxResumedLegs = 1024
-)
-
-// maxWaitMs returns the longest wait. It lets maxSlotsAwaited slots pass, or a new promise become final.
-func maxWaitMs(g *genesis.Genesis) uint64 {
-	return uint64(max(maxSlotsAwaited*g.SlotMs+500, 2*g.SlotMs+4*g.SettlementBlockMs, gapWaitMs))
-}
+// maxResumedLegs bounds the work that one entry does for waiting requests.
+const maxResumedLegs = 1024
 
 // Waiting returns how many requests wait, and whether any of them needs nothing but another entry.
 func (b *Book) Waiting() (count int, anyIsReady bool) {
@@ -62,7 +50,9 @@ func (b *Book) decideNew(e *Entry, r *protocol.Request, batch *Batch) Decision {
 	cause := b.causeToWait(r, decision, turn, b.timeMs)
 	switch {
 	case cause.State == ended:
-		return decision
+		return b.preferTooFarOff(r, decision)
+	case !r.MayWait:
+		return cause.refusal(decision, refusal.Unavailable)
 	case b.Rules >= Rules11 && b.hasLostANonce(r): // It has been judged by another leg.
 		return b.checkNoncesAreFree(r)
 	case b.origins.hasReached(r.Origin): // It has been refused before, and must not get behind later requests now.
@@ -70,19 +60,36 @@ func (b *Book) decideNew(e *Entry, r *protocol.Request, batch *Batch) Decision {
 	case !b.waiting.hasRoomFor(r):
 		return cause.refusal(decision, refusal.Overloaded)
 	}
-	w := b.newWaiter(r)
+	w := b.newWaiter(e, r)
 	b.origins.noteAdmitted(r.Origin)
 	b.waiting.add(w)
 	b.wait(w, cause)
 	return b.stillWaits(w)
 }
 
-func (b *Book) newWaiter(r *protocol.Request) *waiter {
+func (b *Book) newWaiter(e *Entry, r *protocol.Request) *waiter {
 	saved := savedWaiter{Entry: b.nextTx.entry, FirstTx: b.nextTx.number, ClockMs: b.ClockMs, TimeMs: b.timeMs}
+	if r.ArrivedMs != 0 && r.ArrivedMs < e.TimeMs { // Both are on the leader's clock.
+		ageMs := min(e.TimeMs-r.ArrivedMs, protocol.MaxWaitMs(b.genesis))
+		saved.ClockMs -= min(ageMs, saved.ClockMs)
+		saved.TimeMs -= min(ageMs, saved.TimeMs)
+	}
 	for i := 0; i < len(r.Txs) && (b.Rules >= Rules10 || !r.NamesFirstBlock()); i++ {
 		saved.LastBlocks = append(saved.LastBlocks, b.lastBlockFor(r, b.indexOf(r.Txs[i].ChainID)))
 	}
 	return newWaiter(saved, r)
+}
+
+// preferTooFarOff replaces InsufficientFunds if a request may not wait for its credits only because its first block is too far
+// ahead. It changes only the reason, and so no promise depends on it.
+func (b *Book) preferTooFarOff(r *protocol.Request, refused Decision) Decision {
+	if refused.Refusal != refusal.InsufficientFunds {
+		return refused
+	}
+	if chain := b.chainTooFarOff(r); chain >= 0 {
+		return Decision{Refusal: refusal.TooEarly, Chain: uint8(chain)}
+	}
+	return refused
 }
 
 // chainOf returns the chain of leg i of a request whose chains are all known.
@@ -92,14 +99,14 @@ func (b *Book) chainOf(r *protocol.Request, i int) *chain {
 
 func (b *Book) wait(w *waiter, cause cause) {
 	if cause.State == forGap && w.GapEndMs == 0 {
-		w.GapEndMs = b.ClockMs + gapWaitMs
+		w.GapEndMs = b.ClockMs + protocol.GapWaitMs
 	}
 	b.waiting.set(w, cause)
 }
 
 // stillWaits returns the decision that tells a gateway to expect a request's outcome later.
 func (b *Book) stillWaits(w *waiter) Decision {
-	endMs := max(w.ClockMs+maxWaitMs(b.genesis), b.ClockMs+1)
+	endMs := max(w.ClockMs+protocol.MaxWaitMs(b.genesis), b.ClockMs+1)
 	return Decision{Number: w.request.Origin.Number, WaitMs: uint32(endMs - b.ClockMs)}
 }
 
@@ -111,7 +118,7 @@ func (b *Book) causeToWait(r *protocol.Request, judged Decision, turn turn, arri
 		refusal.BundleRequired, refusal.UnauthorizedBeneficiary, refusal.Pruned, refusal.Unsupported:
 		return cause{}
 	}
-	if !r.MayWait || b.isTooFarOff(r) {
+	if !r.MayWait && r.Trial == nil || b.isTooFarOff(r) { // With a trial, the cause still gives the reason.
 		return cause{}
 	}
 	if turn == behind {
@@ -211,7 +218,7 @@ func (b *Book) namesRestartingChain(e *Entry, r *protocol.Request) bool {
 // isOutOfTime reports whether a request has waited as long as any may. The book's clock stands still while there is no
 // leader, so the time of day counts too.
 func (b *Book) isOutOfTime(w *waiter) bool {
-	limit := maxWaitMs(b.genesis)
+	limit := protocol.MaxWaitMs(b.genesis)
 	return b.ClockMs >= w.ClockMs+limit || b.timeMs >= w.TimeMs+limit
 }
 
@@ -252,6 +259,9 @@ func (b *Book) resume(epoch promise.Epoch, e *Entry) *Decisions {
 func (b *Book) decideAgain(e *Entry, w *waiter, batch *Batch) (Decision, cause) {
 	r := &w.request
 	id, decision := b.judge(e, r)
+	if decision.Refusal == refusal.WouldRevert || decision.Refusal == refusal.Contended {
+		decision = Decision{} // Only its trial stands in its way, and that is outdated in any case.
+	}
 	next := b.causeToWait(r, decision, b.turnOf(r, w.ref()), w.TimeMs)
 	if (decision.Refusal == refusal.ChainLagging || decision.Refusal == refusal.ExposureLimit) && b.namesRestartingChain(e, r) {
 		next = cause{State: forChain}
@@ -274,6 +284,9 @@ func (b *Book) decideAgain(e *Entry, w *waiter, batch *Batch) (Decision, cause) 
 		if planned := &b.plan.legs[i]; planned.block > last {
 			return Decision{Refusal: refusal.BlockFull, Chain: uint8(planned.chain)}, cause{}
 		}
+	}
+	if r.Trial != nil {
+		return b.outdate(r), cause{}
 	}
 	return b.admit(r, id, w.ref(), batch), cause{}
 }

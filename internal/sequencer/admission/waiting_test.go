@@ -165,7 +165,7 @@ func TestACreditThatDoesNotComeEndsTheWait(t *testing.T) {
 	for want, event := range map[string]func(*walletRig){
 		"insufficient_funds 6.0":      func(w *walletRig) { w.finalize(ferrow, protocol.Inclusion{Block: 5}) },
 		"chain_lagging chain_lagging": func(w *walletRig) { w.windows[ferrow].First = 0 },
-		"unavailable unavailable":     func(w *walletRig) { w.pass(maxWaitMs(w.genesis)) },
+		"unavailable unavailable":     func(w *walletRig) { w.pass(protocol.MaxWaitMs(w.genesis)) },
 	} {
 		w := newWalletRig(t)
 		w.credit()
@@ -200,7 +200,7 @@ func TestAGapIsAwaitedForThreeSecondsOrWhileAnEarlierNonceWaits(t *testing.T) {
 	next.Connection, impatient.MayWaitForGap = 1, false
 	w.send(w.call(onCredit), next, w.call(spend{from: 2, nonce: 1}), impatient,
 		w.call(spend{from: 4}, spend{from: 4, nonce: 2}))
-	w.pass(gapWaitMs - 1)
+	w.pass(protocol.GapWaitMs - 1)
 	w.expect("waits waits waits nonce_too_high nonce_too_high")
 	w.pass(1)
 	w.expect("waits waits nonce_too_high nonce_too_high nonce_too_high")
@@ -237,7 +237,7 @@ func TestAClientGetsAtMostHalfOfWhatIsLeftOfTheWaitingRoom(t *testing.T) {
 				t.Fatalf("with %d bytes of data, client %d has %d places", data, client, after-before)
 			}
 		}
-		w.pass(gapWaitMs)
+		w.pass(protocol.GapWaitMs)
 		w.expectAnEmptyRoom()
 	}
 }
@@ -394,7 +394,7 @@ func TestNoOutcomeDependsOnWhenACreditBecomesFinal(t *testing.T) {
 					bundleMeetsGap = bundleMeetsGap || finalAt == 0 && len(batch[i]) > 1 && w.outcomes[i].WaitMs > 0
 				}
 			}
-			w.pass(gapWaitMs)
+			w.pass(protocol.GapWaitMs)
 			w.expectAnEmptyRoom()
 			for _, d := range w.outcomes {
 				promised = append(promised, d.Batch != nil)
@@ -487,4 +487,25 @@ func TestARequestThatTakesLessGetsThePenaltyThatIsOnSale(t *testing.T) {
 	expect(ask(2, false, 0), 0)
 	expect(ask(2, true, 5e16+1), 0)
 	expect(ask(2, true, 5e16), 5e16)
+}
+
+// Guarantees: G10, G16.
+func TestTheLongestWaitCountsFromTheArrivalAtTheGateway(t *testing.T) {
+	const stallMs = 3000
+	w := newWalletRig(t)
+	w.pass(stallMs)
+	w.timeOfDayMs = uint64(w.genesis.SealMs(ferrow, 4))
+	late, ahead := w.fromBlock(8, nonce(0)), w.fromBlock(8, spend{from: 2})
+	late.ArrivedMs, ahead.ArrivedMs = w.timeOfDayMs-stallMs, w.timeOfDayMs+stallMs // The second was stamped under a quicker leader.
+	w.send(late, ahead)
+	left := protocol.MaxWaitMs(w.genesis) - stallMs
+	if uint64(w.outcomes[0].WaitMs) != left {
+		t.Errorf("the gateway is told to wait for %d ms", w.outcomes[0].WaitMs)
+	}
+	w.pass(left - 1)
+	w.expect("waits waits")
+	w.pass(1)
+	w.expect("too_early waits")
+	w.pass(stallMs)
+	w.expect("too_early too_early")
 }

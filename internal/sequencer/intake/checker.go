@@ -81,8 +81,8 @@ type parsedFrame struct {
 	named        []txNames // one for each of txs
 	// needsQuickChain is set if a request has a MaxBlocksAhead of 0, which only a quick chain can meet.
 	needsQuickChain bool
-	// needsRelease6 is set if a request does.
-	needsRelease6 bool
+	// needsRelease6 and needsRelease7 are set if a request does.
+	needsRelease6, needsRelease7 bool
 	// takesAnyPenalty is set if a request does.
 	takesAnyPenalty bool
 }
@@ -102,7 +102,7 @@ func (c *Checker) Receive(gateway string, messages []any) []any {
 			continue
 		}
 		f := c.parse(submit.Requests)
-		if f.needsRelease6 && !c.HasRelease6.Load() { // A replica of release 5 could not read it.
+		if f.needsRelease6 && !c.HasRelease6.Load() || f.needsRelease7 && !c.HasRelease7.Load() { // An older replica could not read it.
 			c.free(f)
 			messages[i] = nil
 			continue
@@ -231,7 +231,8 @@ func (c *Checker) Check(frames [][]byte) *Check {
 // may join it to the next frame, which could complete a request that nobody has checked.
 func (c *Checker) parse(frame []byte) *parsedFrame {
 	f := c.buffers.Get().(*parsedFrame)
-	f.arrived, f.txs, f.named, f.needsQuickChain, f.needsRelease6 = time.Now(), f.txs[:0], f.named[:0], false, false
+	f.arrived, f.txs, f.named, f.needsQuickChain = time.Now(), f.txs[:0], f.named[:0], false
+	f.needsRelease6, f.needsRelease7 = false, false
 	f.takesAnyPenalty = false
 	in := wire.Reader{Rest: frame}
 	for f.requestCount = 0; in.More(); f.requestCount++ {
@@ -243,6 +244,7 @@ func (c *Checker) parse(frame []byte) *parsedFrame {
 		f.txs = append(f.txs, f.request.Txs...)
 		f.needsQuickChain = f.needsQuickChain || (len(f.request.Txs) > 0 && f.request.MaxBlocksAhead == 0)
 		f.needsRelease6 = f.needsRelease6 || f.request.NeedsRelease6()
+		f.needsRelease7 = f.needsRelease7 || f.request.NeedsRelease7()
 		f.takesAnyPenalty = f.takesAnyPenalty || f.request.TakesAnyPenalty
 	}
 	for i := range f.txs {

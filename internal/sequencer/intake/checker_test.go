@@ -120,3 +120,20 @@ func TestARequestOfRelease6StaysOutOfAnOlderLog(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestOfRelease7StaysOutOfAnOlderLog(t *testing.T) {
+	g := genesis.Default(time.Now())
+	txs := []ethtx.Tx{decodedTransfer(t, g.Chains[0].ChainID)}
+	for _, r := range []*protocol.Request{
+		{Txs: txs, MaxBlocksAhead: 1, ArrivedMs: 1}, {Txs: txs, MaxBlocksAhead: 1, MayWait: true, Trial: new(protocol.Trial)},
+	} {
+		for _, hasRelease7 := range []bool{false, true} {
+			c := newWaryChecker(g)
+			c.HasRelease6.Store(true)
+			c.HasRelease7.Store(hasRelease7)
+			if kept := c.Receive("gateway", []any{&protocol.Submit{Requests: protocol.AppendRequest(nil, r)}}); (len(kept) == 1) != hasRelease7 {
+				t.Errorf("with release 7 %t, %d frames are kept", hasRelease7, len(kept))
+			}
+		}
+	}
+}

@@ -1,4 +1,4 @@
-package gateway
+package pipeline
 
 import (
 	"testing"
@@ -22,7 +22,7 @@ func TestOnlyALikelyRequestOnABusyChainSkipsTheExactTrials(t *testing.T) {
 		"an exact request":       {protocol.MustSucceedExactly, 9, 900, 1000, protocol.WatchAll},
 	} {
 		slot := protocol.OpenSlot{OpenBlock: 9, CommitCursor: protocol.Cursor{Block: c.block, Next: c.legs}, OpenSinceMs: 5000, TimeMs: 5000 + c.openForMs}
-		heard := &heardHeartbeat{Heartbeat: &protocol.Heartbeat{Slots: []protocol.OpenSlot{{}, slot}}}
+		heard := &Heartbeat{Heartbeat: &protocol.Heartbeat{Slots: []protocol.OpenSlot{{}, slot}}}
 		if got := heard.watchesFor(c.demand, []int{0, 1})[0]; got != c.want {
 			t.Errorf("%s: the first trial has the watch %d", name, got)
 		}

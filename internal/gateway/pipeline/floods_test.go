@@ -1,6 +1,6 @@
 //go:build !race
 
-package gateway
+package pipeline
 
 import (
 	"context"
@@ -295,7 +295,7 @@ func TestWhichBacklogsAreOverload(t *testing.T) {
 				answer(requestUnits)
 			}
 			for w.units+w.unitsAhead < c.backlog(i) && !w.refuses(now, share, requestUnits) {
-				w.add(now, &pendingRequest{replyTarget: replyTarget{ctx: context.Background(), units: requestUnits}, share: share, arrived: now})
+				w.add(now, &Request{Ctx: context.Background(), Units: requestUnits, share: share, arrived: now})
 			}
 			now = now.Add(c.step)
 			answer(c.answered)

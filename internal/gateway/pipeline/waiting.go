@@ -1,4 +1,4 @@
-package gateway
+package pipeline
 
 import (
 	"slices"
@@ -24,7 +24,7 @@ const (
 	smallUnits = 32
 	// Small requests may pass the queue at one unit in every expressInterval, which is too little to make a queue at the
 	// leader. Those that a stall has held up arrive together, and may take expressBurst of that rate at once.
-	expressInterval, expressBurst = 4 * time.Millisecond, maxQueueWait
+	expressInterval, expressBurst = 4 * time.Millisecond, MaxQueueWait
 )
 
 // waitingRequests is the only queue of a gateway that can grow long while a leader answers. Whatever the gateway's cores
@@ -35,11 +35,11 @@ const (
 type waitingRequests struct {
 	// fresh holds the requests in the order of their arrival, while line is empty. They move there only if some must
 	// stay behind, so fairness costs nothing until it is needed.
-	fresh []*pendingRequest
-	line  fairqueue.Line[*pendingRequest]
+	fresh []*Request
+	line  fairqueue.Line[*Request]
 	// express holds requests of clients that have nothing in line. They leave even if the leader has no room, so they do
 	// not wait for a flood's requests to be answered. expressPaidUntil limits their rate.
-	express          []*pendingRequest
+	express          []*Request
 	expressPaidUntil time.Time
 	// units is the sum over all three, and unitsAhead that of the requests which have left, and have no answer yet.
 	units, unitsAhead int64
@@ -62,11 +62,22 @@ type arrival struct {
 
 func (w *waitingRequests) length() int { return len(w.fresh) + len(w.express) + w.line.Len() }
 
+func (w *waitingRequests) signatureCount() int { return w.signatures }
+
+// isLong is false if refuses would be, and needs no clock.
+func (w *waitingRequests) isLong() bool { return w.units > reserveUnits }
+
+// countAhead records that units have left for the Forwarder. It is negative for those that left the queue, and went elsewhere.
+func (w *waitingRequests) countAhead(units int64) { w.unitsAhead += units }
+
+// excuse records that the queue stands behind a leader which is about to make way.
+func (w *waitingRequests) excuse(now time.Time) { w.standing.excuse(now) }
+
 // refuses reports whether a client's message must be refused, because the queue is longer than it may be, and the client
 // has more than its share of the allowed length.
 func (w *waitingRequests) refuses(now time.Time, share ratelimit.Share, units int64) bool {
 	allowed := max(w.standing.allowedBacklog(now)-w.unitsAhead, reserveUnits)
-	if w.units <= reserveUnits || w.units+units <= allowed || units <= smallUnits && !w.line.Has(share.Flow) {
+	if !w.isLong() || w.units+units <= allowed || units <= smallUnits && !w.line.Has(share.Flow) {
 		return false
 	}
 	// However far the queue is over its length, a client with half of the average is not the cause.
@@ -91,26 +102,26 @@ func (w *waitingRequests) end(now time.Time, units int64) {
 }
 
 // add puts a request behind all others of its connection.
-func (w *waitingRequests) add(now time.Time, p *pendingRequest) {
+func (w *waitingRequests) add(now time.Time, p *Request) {
 	if w.length() == 0 {
 		w.standing.restartIfCalm(now, w.unitsAhead)
 	}
-	w.standing.accept(now, p.units, w.unitsAhead+w.units+p.units)
-	w.units += p.units
+	w.standing.accept(now, p.Units, w.unitsAhead+w.units+p.Units)
+	w.units += p.Units
 	w.signatures += p.signatures()
 	if w.line.Len() == 0 && len(w.fresh) < maxFresh {
 		w.fresh = append(w.fresh, p)
 		return
 	}
 	w.lineUp()
-	if !w.line.HasClient(p.share.Flow.Client) && w.payForExpress(now, p.units) {
+	if !w.line.HasClient(p.share.Flow.Client) && w.payForExpress(now, p.Units) {
 		w.express = append(w.express, p)
 		return
 	}
 	w.push(p)
 }
 
-func (w *waitingRequests) push(p *pendingRequest) {
+func (w *waitingRequests) push(p *Request) {
 	if w.line.Len() == 0 {
 		w.arrivals = nil
 	}
@@ -121,7 +132,7 @@ func (w *waitingRequests) push(p *pendingRequest) {
 // pop removes the next request from line. Turns alone would leave all of a backlog to the busiest connection, which would
 // then wait for seconds behind a queue of a few hundred milliseconds. So aged requests get most of what leaves, oldest
 // first. Their clients are charged for that, and so get fewer of the turns.
-func (w *waitingRequests) pop(now time.Time) *pendingRequest {
+func (w *waitingRequests) pop(now time.Time) *Request {
 	age := agedAfter
 	if w.standing.isRefusing(now) {
 		age = agedInOverload
@@ -130,12 +141,12 @@ func (w *waitingRequests) pop(now time.Time) *pendingRequest {
 		oldest := w.arrivals[0]
 		w.arrivals = w.arrivals[1:]
 		if p, waits := w.line.First(oldest.flow); waits && !p.arrived.After(oldest.at) {
-			w.agedCredit -= p.units
+			w.agedCredit -= p.Units
 			return w.line.PopFlow(oldest.flow)
 		}
 	}
 	p := w.line.Pop()
-	w.agedCredit = min(w.agedCredit, 0) + agedPerTurn*p.units
+	w.agedCredit = min(w.agedCredit, 0) + agedPerTurn*p.Units
 	return p
 }
 
@@ -166,20 +177,20 @@ func (w *waitingRequests) isSweepDue(now time.Time) bool {
 
 // take removes the next recovery batch, whose last request may exceed room, and the requests that are found overdue. The
 // batch ends at about that many signatures.
-func (w *waitingRequests) take(now time.Time, room int64, signatures int) (overdue, batch []*pendingRequest) {
-	leave := func(p *pendingRequest) {
-		w.units -= p.units
+func (w *waitingRequests) take(now time.Time, room int64, signatures int) (overdue, batch []*Request) {
+	leave := func(p *Request) {
+		w.units -= p.Units
 		w.signatures -= p.signatures()
 		if p.isOverdue(now) {
 			overdue = append(overdue, p)
-			w.standing.expire(p.units)
+			w.standing.expire(p.Units)
 			return
 		}
 		batch = append(batch, p)
-		room -= p.units
+		room -= p.Units
 		signatures -= p.signatures()
 	}
-	batch = make([]*pendingRequest, 0, min(w.length(), signatures))
+	batch = make([]*Request, 0, min(w.length(), signatures))
 	for _, p := range w.express {
 		leave(p)
 	}
@@ -194,7 +205,7 @@ func (w *waitingRequests) take(now time.Time, room int64, signatures int) (overd
 	w.fresh = slices.Delete(w.fresh, 0, taken)
 	if w.isSweepDue(now) {
 		w.sweptAt = now
-		for _, p := range w.line.DropWhile(func(p *pendingRequest) bool { return p.isOverdue(now) }) {
+		for _, p := range w.line.DropWhile(func(p *Request) bool { return p.isOverdue(now) }) {
 			leave(p)
 		}
 	}

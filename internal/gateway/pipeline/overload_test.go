@@ -1,6 +1,6 @@
 //go:build !race
 
-package gateway
+package pipeline
 
 import (
 	"context"
@@ -90,6 +90,9 @@ type caller struct {
 
 const servedEachMs = 30
 
+// newRequest is the number with which each request of the model ends.
+const newRequest = 0
+
 func newLoadModel(t *testing.T, gateways int) *loadModel {
 	m := &loadModel{t: t, capacity: servedEachMs, distance: 4 * time.Millisecond, epoch: 1, now: time.Unix(1e9, 0)}
 	for i := range gateways {
@@ -177,7 +180,7 @@ func (from *caller) send(now time.Time) {
 	for range from.calls {
 		from.sent++
 		call := &modelCall{caller: from, number: from.sent, arrived: now}
-		g.waiting.add(now, &pendingRequest{replyTarget: replyTarget{ctx: call, units: from.units}, share: from.share, arrived: now})
+		g.waiting.add(now, &Request{Ctx: call, Units: from.units, share: from.share, arrived: now})
 	}
 }
 
@@ -228,11 +231,11 @@ func (g *modelGateway) step(now time.Time) {
 	if room := g.Room(now); g.waiting.hasWork(now, room) {
 		overdue, batch := g.waiting.take(now, room, maxFresh)
 		for _, p := range overdue {
-			g.end(now, p.ctx.(*modelCall), refusal.Overloaded)
+			g.end(now, p.Ctx.(*modelCall), refusal.Overloaded)
 		}
 		for _, p := range batch {
-			g.waiting.unitsAhead += p.units
-			g.Submit(p.arrived, p.ctx.(*modelCall).data, p.ctx.(*modelCall))
+			g.waiting.unitsAhead += p.Units
+			g.Submit(p.arrived, p.Ctx.(*modelCall).data, p.Ctx.(*modelCall))
 		}
 	}
 	for _, result := range g.Flush(now) {

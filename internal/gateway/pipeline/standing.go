@@ -1,4 +1,4 @@
-package gateway
+package pipeline
 
 import "time"
 
@@ -97,7 +97,7 @@ func (s *standing) answer(now time.Time, units int64) {
 func (s *standing) allowedBacklog(now time.Time) int64 {
 	switch age := s.age(now); {
 	case age < burstTime:
-		return maxBacklog
+		return MaxBacklog
 	case age < growthTime:
 		return s.burst
 	}

@@ -7,54 +7,18 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder/forwardertest"
+	"github.com/keelhaul/keelhaul/internal/gateway/pipeline"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/poll"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
-
-// nonceRequest returns a pending request for a nonce, which arrived at the given time.
-func nonceRequest(arrived time.Time) *pendingRequest {
-	request := newPendingRequest(context.Background(), &protocol.Request{Kind: protocol.KindNonce})
-	request.arrived = arrived
-	return request
-}
-
-func TestOverdueRequestsAreRefusedWithoutRecovery(t *testing.T) {
-	var passed []*pendingRequest
-	queue := recoveryQueue{allowed: maxBacklog, onBatch: func(batch []*pendingRequest) { passed = append(passed, batch...) }}
-	const overdue = 3 * maxFresh
-	for range overdue {
-		// Recovery would fail on this transaction, with another reason.
-		request := newPendingRequest(t.Context(),
-			&protocol.Request{Kind: protocol.KindPromise, Txs: make([]ethtx.Tx, 1)})
-		request.arrived = time.Now().Add(-maxQueueWait)
-		queue.waiting.add(time.Now(), request)
-	}
-	queue.waiting.add(time.Now(), nonceRequest(time.Now().Add(time.Hour)))
-
-	queue.complete(queue.takeBatch(time.Now(), maxPasses))
-	if len(passed) != overdue+1 {
-		t.Fatalf("%d of %d requests were passed on", len(passed), overdue+1)
-	}
-	for _, request := range passed[:overdue] {
-		if !errors.Is(request.err, refusal.Overloaded) || request.data != nil {
-			t.Fatalf("an overdue request has the error %v and %d bytes to forward", request.err, len(request.data))
-		}
-	}
-	if last := passed[overdue]; last.err != nil || last.data == nil {
-		t.Fatalf("the request behind them has the error %v and %d bytes to forward", last.err, len(last.data))
-	}
-}
 
 func TestTheWaitInTheRecoveryQueueCountsTowardsTheTimeLimits(t *testing.T) {
 	limits := map[refusal.Reason]time.Duration{
@@ -66,12 +30,14 @@ func TestTheWaitInTheRecoveryQueueCountsTowardsTheTimeLimits(t *testing.T) {
 		if reason == refusal.OutcomeUnknown {
 			h.Receive(h.now, "a", forwardertest.LeaderHeartbeat(1))
 		}
-		request := nonceRequest(h.now.Add(-time.Second))
-		encodeRequests([]*pendingRequest{request})
-		h.submitBatch([]*pendingRequest{request})
+		h.pipeline = pipeline.New(h.gateway, 0)
+		request := pipeline.NewRequest(t.Context(), &protocol.Request{Kind: protocol.KindNonce})
+		h.pipeline.Enqueue(request, h.now.Add(-time.Second), h.now)
+		request.Encode()
+		h.submitBatch([]*pipeline.Request{request})
 		h.Forwarder.Flush(h.now)
 
-		due := request.arrived.Add(limit)
+		due := request.Arrived().Add(limit)
 		h.Tick(due)
 		results := h.Forwarder.Flush(due)
 		if len(results) != 1 || results[0].Outcome.Refusal != reason {
@@ -80,16 +46,22 @@ func TestTheWaitInTheRecoveryQueueCountsTowardsTheTimeLimits(t *testing.T) {
 	}
 }
 
+// findsOverdue reports whether the gateway dates a request that it reads now so far back that its pipeline refuses it.
+func (h *harness) findsOverdue(ctx context.Context, kind protocol.RequestKind) bool {
+	h.pipeline = pipeline.New(h.gateway, 0) // No worker starts, so the request stays in the queue.
+	request := pipeline.NewRequest(ctx, &protocol.Request{Kind: kind})
+	h.enqueue(request, nil)
+	return time.Since(request.Arrived()) >= pipeline.MaxQueueWait
+}
+
 func TestARequestThatMayHaveWaitedThroughAStallIsNotForwarded(t *testing.T) {
 	for _, hasTickedSince := range []bool{false, true} {
 		h := newHarness()
-		h.Tick(time.Now().Add(-maxQueueWait))
+		h.Tick(time.Now().Add(-pipeline.MaxQueueWait))
 		if hasTickedSince {
 			h.Tick(time.Now().Add(time.Minute)) // The future keeps the test from missing catchUpTime.
 		}
-		h.recovery.freeWorkers = 0 // No worker starts, so the request stays in the queue.
-		h.forward(t.Context(), &protocol.Request{Kind: protocol.KindNonce})(nil)
-		if overdue := h.recovery.takeBatch(time.Now(), 1).overdue; len(overdue) != 1 {
+		if !h.findsOverdue(t.Context(), protocol.KindNonce) {
 			t.Errorf("with a tick since the stall %t, the request counts as new", hasTickedSince)
 		}
 	}
@@ -97,7 +69,7 @@ func TestARequestThatMayHaveWaitedThroughAStallIsNotForwarded(t *testing.T) {
 
 func TestAClientThatComesBackAfterAStallIsNotRefused(t *testing.T) {
 	var stalls stallWatch
-	stalls.tick(time.Now().Add(-maxQueueWait))
+	stalls.tick(time.Now().Add(-pipeline.MaxQueueWait))
 	stalls.tick(time.Now())
 	stalls.awaitCatchUp(t.Context())
 	now := time.Now()
@@ -108,17 +80,13 @@ func TestAClientThatComesBackAfterAStallIsNotRefused(t *testing.T) {
 
 func TestARequestThatIsReadLongAfterAStallIsNotForwarded(t *testing.T) {
 	h := newHarness()
-	h.recovery.freeWorkers = 0 // No worker starts, so the request stays in the queue.
 	isOverdue := make(chan bool, 1)
 	server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if h.stalls.ended.IsZero() {
-			h.stalls.began, h.stalls.ended = time.Now().Add(-maxQueueWait), time.Now()
+			h.stalls.began, h.stalls.ended = time.Now().Add(-pipeline.MaxQueueWait), time.Now()
 			time.Sleep(2 * catchUpTime)
 		}
-		now := time.Now()
-		h.forward(r.Context(), &protocol.Request{Kind: protocol.KindPromise})(nil)
-		overdue := h.recovery.takeBatch(now, 1).overdue
-		isOverdue <- len(overdue) == 1
+		isOverdue <- h.findsOverdue(r.Context(), protocol.KindPromise)
 	})}
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go ratelimit.NewPortGuard(config.DefaultLimits(), nil).Serve(server, listener, nil)
@@ -135,7 +103,7 @@ func TestAShortStallDoesNotHideTheLongOneBeforeIt(t *testing.T) {
 	for _, hasTickedSince := range []bool{false, true} {
 		var stalls stallWatch
 		sent := time.Now()
-		woke := sent.Add(2 * maxQueueWait)
+		woke := sent.Add(2 * pipeline.MaxQueueWait)
 		now := woke.Add(minStall)
 		stalls.tick(sent)
 		stalls.tick(woke)
@@ -172,7 +140,7 @@ func pausedConnection(t *testing.T) (client *net.TCPConn, server *poll.Conn) {
 func TestRequestsThatWaitedOnTheClientsMachineAreDatedBack(t *testing.T) {
 	client, server := pausedConnection(t)
 	client.Close()
-	stalls := stallWatch{began: time.Now().Add(-maxQueueWait), ended: time.Now()}
+	stalls := stallWatch{began: time.Now().Add(-pipeline.MaxQueueWait), ended: time.Now()}
 	time.Sleep(4 * catchUpTime)
 	must(io.ReadAll(server))
 	if stalls.earliestArrival(time.Now(), server.InputAge).After(stalls.ended) {
@@ -182,7 +150,7 @@ func TestRequestsThatWaitedOnTheClientsMachineAreDatedBack(t *testing.T) {
 
 func TestAClientThatHasStayedIsServedBehindItsBacklog(t *testing.T) {
 	client, server := pausedConnection(t)
-	stalls := stallWatch{began: time.Now().Add(-maxQueueWait), ended: time.Now()}
+	stalls := stallWatch{began: time.Now().Add(-pipeline.MaxQueueWait), ended: time.Now()}
 	time.Sleep(4 * catchUpTime)
 	must(io.CopyN(io.Discard, struct{ io.Reader }{server}, backlogBytes))
 	buffer := make([]byte, 100)
@@ -201,7 +169,7 @@ func TestAnHTTPConnectionEndsAfterARequestThatWaitedThroughAStall(t *testing.T) 
 	for _, hasStalled := range []bool{false, true} {
 		var stalls stallWatch
 		if hasStalled {
-			stalls.tick(time.Now().Add(-maxQueueWait))
+			stalls.tick(time.Now().Add(-pipeline.MaxQueueWait))
 		}
 		server := httptest.NewServer(stalls.closingAfterOldRequests(http.NotFoundHandler()))
 		response := must(http.Post(server.URL, "application/json", nil))
@@ -209,25 +177,6 @@ func TestAnHTTPConnectionEndsAfterARequestThatWaitedThroughAStall(t *testing.T) 
 		server.Close()
 		if response.Close != hasStalled {
 			t.Errorf("the gateway has stalled: %t; it ends the connection: %t", hasStalled, response.Close)
-		}
-	}
-}
-
-func TestAnOldRequestIsOverdueBehindANewOne(t *testing.T) {
-	now := time.Now()
-	queue := recoveryQueue{allowed: maxBacklog} // No worker starts, so the requests stay in the queue.
-	const pairs = 32
-	for range pairs {
-		queue.enqueue(nonceRequest(now))
-		queue.enqueue(nonceRequest(now.Add(-maxQueueWait)))
-	}
-	overdue, batch := queue.waiting.take(now, maxBacklog, 2*pairs)
-	if len(overdue) != pairs || len(batch) != pairs {
-		t.Errorf("%d requests are overdue and %d go on, want %d of each", len(overdue), len(batch), pairs)
-	}
-	for _, request := range batch {
-		if !request.arrived.Equal(now) {
-			t.Fatal("an old request goes on")
 		}
 	}
 }
@@ -241,50 +190,5 @@ func TestARequestThatExpiredDuringAStallIsNotSent(t *testing.T) {
 	h.Flush(h.now)
 	if len(h.frames) > 0 {
 		t.Error("it was sent")
-	}
-}
-
-// Guarantees: G12.
-func TestBatchesThatAreRecoveredOutOfOrderArePassedOnInOrder(t *testing.T) {
-	var enqueued, passed []*pendingRequest
-	queue := recoveryQueue{allowed: maxBacklog, onBatch: func(batch []*pendingRequest) { passed = append(passed, batch...) }}
-	var batches []*recoveryBatch
-	for i := range 3 {
-		enqueued = append(enqueued, nonceRequest(time.Now().Add(time.Hour)))
-		queue.enqueue(enqueued[i])
-		batches = append(batches, queue.takeBatch(time.Now(), 1))
-	}
-	for _, step := range []struct{ completed, passed int }{{2, 0}, {0, 1}, {1, 3}} {
-		if queue.complete(batches[step.completed]); !slices.Equal(passed, enqueued[:step.passed]) {
-			t.Fatalf("after batch %d, %d requests are passed on, want the first %d", step.completed, len(passed), step.passed)
-		}
-	}
-	if first, last := passed[0].request.Origin, passed[2].request.Origin; last.Number != first.Number+2 {
-		t.Errorf("the origins go from %v to %v", first, last)
-	}
-}
-
-func TestWhatAPollRoundLeavesGoesWithTheNextEvenIfNothingArrives(t *testing.T) {
-	for count := 1; count <= 20*signaturesPerPass(); count++ {
-		synctest.Test(t, func(t *testing.T) {
-			var enqueued, passed []*pendingRequest
-			queue := recoveryQueue{allowed: maxBacklog, freeWorkers: 1 + count%3}
-			queue.onBatch = func(batch []*pendingRequest) { passed = append(passed, batch...) }
-			read := func() {
-				for len(enqueued) < count {
-					enqueued = append(enqueued, nonceRequest(time.Now()))
-					queue.enqueue(enqueued[len(enqueued)-1])
-				}
-			}
-			for sequel := (poll.Sequel{WantsRound: true}); sequel.WantsRound; synctest.Wait() {
-				if sequel = queue.runPollRound(read); sequel.Work != nil {
-					sequel.Work()
-				}
-			}
-			if !slices.Equal(passed, enqueued) || queue.passed != int64(count) || queue.freeWorkers != 1+count%3 {
-				t.Errorf("of %d requests, %d were passed on as %d units, and %d workers are free",
-					count, len(passed), queue.passed, queue.freeWorkers)
-			}
-		})
 	}
 }
