@@ -8,6 +8,8 @@ nothing, and looks at no more than 256 legs and 32 KiB for a chain. A request wi
 
 True atomicity needs a lock on the chains, or a vote of their engines, and either makes others wait. No oracle can check a trial, so no penalty covers it.
 
+[one-record-for-each-request.md](one-record-for-each-request.md) says how such a request waits, and how it is shed.
+
 ## Decisions within that
 
 - **A failed trial goes to the book too.** A repeat's trial fails, since its nonce is spent, and it must still get its promise (G6). A gap in the nonces or a low price is a better

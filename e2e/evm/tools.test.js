@@ -132,6 +132,14 @@ describe('the tools of an EVM chain', { concurrency: true }, () => {
     const first = await client.keelhaul.promise({ txs, mustSucceed: true })
     assert.deepEqual((await client.keelhaul.promise({ txs, mustSucceed: 'exact' })).promise, first.promise)
     await assert.rejects(client.keelhaul.promise({ txs: [await sign(client, nonce + 2, transfer(1n))], mustSucceed: true }), { reason: 'nonce_too_high' })
+
+    // Such a request waits for its first block, and may be as large as any other.
+    const min = (await client.keelhaul.getSlots()).find((slot) => slot.chainId === BigInt(chainId)).openBlock + 2n
+    const blocks = [{ chainId: BigInt(chainId), min }]
+    const waited = await client.keelhaul.promise({ txs: [await sign(client, nonce + 1, transfer(1n))], blocks, mustSucceed: true })
+    assert.ok(waited.promise.legs[0].blockNumber >= min)
+    const large = Array.from({ length: 5 }, () => ({ chain: 'tallis', to: friend, data: toHex(new Uint8Array(110_000)), gas: 1_200_000n }))
+    await client.keelhaul.send({ calls: large, mustSucceed: true })
   })
 
   test('a batch keeps its order around its trials, and each trial sees the requests before it', async () => {

@@ -74,7 +74,7 @@ func (g *gateway) finish(target *pipeline.Request, o *protocol.Outcome, result a
 		refused := &resolver.Refusal{
 			Request: target.Terms, Err: err, IsPayment: target.IsPayment,
 			Nonces: o.Nonces, Leg: int(o.Leg), MayHaveBroken: o.MayHaveBroken, OverriddenAtMs: o.OverriddenAtMs,
-			NeverPromised: o.NeverPromised,
+			NeverPromised: o.NeverPromised, IsSpent: o.IsSpent,
 		}
 		if refused.NeedsCheck() {
 			go g.finishOnceChecked(target, func(ctx context.Context) (any, error) { return g.checkRefusal(ctx, target, refused) })

@@ -73,3 +73,18 @@ func TestALookUpWaitsForTheLegsOfEveryReceiptThatHasLeft(t *testing.T) {
 		t.Errorf("the chain was asked whether it has reached position %v", awaited.Load())
 	}
 }
+
+// Guarantees: G11.
+func TestANonceThatAFinalBlockHasUsedIsTooLowAlthoughTheNextIsInDoubt(t *testing.T) {
+	s := newTestNetwork(t)
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, script: func(r *protocol.Request) protocol.Outcome {
+		if r.Kind == protocol.KindNonce {
+			return protocol.Outcome{Refusal: refusal.SenderRecovering, Number: 9}
+		}
+		return protocol.Outcome{Refusal: refusal.NonceTooLow, Number: 9, Nonces: protocol.NoncesUnsettled, IsSpent: true}
+	}})
+	answer := s.post("/", "keelhaul_promise", bundle(quoted(oldTx)))
+	if answer.gist() != "nonce_too_low" || !answer.Error.Data.NonceUnknown {
+		t.Errorf("the answer is %s, with %+v", answer.gist(), answer.Error)
+	}
+}

@@ -50,3 +50,19 @@ func TestALargeRequestThatTheBookRefusesCostsItsClientMore(t *testing.T) {
 		}
 	}
 }
+
+func TestATrialIsNotRefusedForTheDebtOfItsOwnMessage(t *testing.T) {
+	g, failures := newIdleGateway(), make(chan error, 1)
+	server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		ratelimit.Of(r.Context()).Charge(1 << 20)
+		_, err := g.Try(r.Context(), new(pipeline.Request), pipeline.TrialPlan{})
+		failures <- err
+	})}
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go ratelimit.NewGatewayGuard(config.DefaultLimits(), nil).Serve(server, listener, nil)
+	defer server.Close()
+	must(http.Get("http://" + listener.Addr().String())).Body.Close()
+	if err := <-failures; err != nil {
+		t.Error(err)
+	}
+}

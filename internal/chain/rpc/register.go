@@ -37,7 +37,9 @@ func Register(mux *http.ServeMux, s Source) {
 	if s.Engine != nil {
 		methods = a.methodsWithGeth(s.Engine)
 	}
-	mux.Handle("/{$}", &jsonrpc.Server{Methods: a.provingCurrency(a.awaitingRepair(methods)), Unrepeatable: apitypes.ChangesFilter})
+	mux.Handle("/{$}", &jsonrpc.Server{
+		Methods: a.provingCurrency(a.awaitingRepair(methods)), Unrepeatable: apitypes.ChangesFilter, ParamBytes: apitypes.TakesABundle,
+	})
 
 	d := &publicData{history: s.History, checkpointPath: s.CheckpointPath, published: s.Published}
 	mux.HandleFunc("GET "+apitypes.BlocksPath, d.admitting(d.serveBlocks))

@@ -13,6 +13,9 @@ import (
 // ChangesFilter names the methods that change a filter as they answer, so that a second call has another result.
 var ChangesFilter = map[string]bool{"eth_getFilterChanges": true, "eth_uninstallFilter": true}
 
+// TakesABundle has jsonrpc.Server.ParamBytes for the methods that must hold the largest request: 16 transactions of 128 KiB, in hex.
+var TakesABundle = map[string]int{"eth_callBundle": 5 << 20, "keelhaul_atPending": 5 << 20}
+
 // A LogCriteria is the part of an Ethereum log filter that selects logs within a block.
 type LogCriteria struct {
 	Address oneOrMany[common.Address]

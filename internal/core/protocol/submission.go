@@ -216,6 +216,8 @@ type Outcome struct {
 	OverriddenAtMs uint64 `pb:"186"`
 	// NeverPromised comes with refusal.Expired if the book rules out even a promise that has broken.
 	NeverPromised bool `pb:"260"`
+	// IsSpent comes with refusal.NonceTooLow and NoncesUnsettled if a final block has used the nonce of Leg.
+	IsSpent bool `pb:"730"`
 }
 
 // Nonces is what the book knows of the nonces of a request that it refuses.

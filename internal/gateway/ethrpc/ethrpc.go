@@ -198,6 +198,7 @@ func (e *endpoint) server() *jsonrpc.Server {
 		Companions:   map[string]bool{"eth_blockNumber": true, "eth_chainId": true},
 		Polls:        pacedPolls,
 		Unrepeatable: api.ChangesFilter,
+		ParamBytes:   api.TakesABundle,
 	}
 }
 

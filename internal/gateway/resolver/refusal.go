@@ -24,6 +24,7 @@ type Refusal struct {
 	// These are what the book has said with the refusal, in its protocol.Outcome.
 	Nonces         protocol.Nonces
 	Leg            int
+	IsSpent        bool
 	NeverPromised  bool
 	MayHaveBroken  bool
 	OverriddenAtMs uint64
@@ -59,6 +60,12 @@ func (f *Refusal) isOptional() bool {
 		f.Nonces == protocol.NoncesUnchecked && (errors.Is(f.Err, refusal.Unavailable) || errors.Is(f.Err, refusal.RateLimited))
 }
 
+// asSpent returns the answer for a nonce that a final block has used, while the sender's next nonce is in doubt.
+func (f *Refusal) asSpent() error {
+	detail := fmt.Sprintf("a final block has used the nonce of txs[%d]", f.Leg)
+	return &refusal.Error{Reason: refusal.NonceTooLow, Detail: detail, ChainID: f.Request.Txs[f.Leg].ChainID, NonceUnknown: true}
+}
+
 // inDoubt returns the answer for when no source can tell.
 func (f *Refusal) inDoubt() error {
 	switch {
@@ -86,6 +93,9 @@ func (r *Resolver) Check(ctx context.Context, f *Refusal) (*Search, error) {
 }
 
 func (r *Resolver) check(ctx context.Context, f *Refusal) (*Search, error) {
+	if f.IsSpent && !f.IsPayment {
+		return nil, f.asSpent()
+	}
 	places := &r.checks
 	if f.isOptional() {
 		var cancel context.CancelFunc
@@ -103,6 +113,8 @@ func (r *Resolver) check(ctx context.Context, f *Refusal) (*Search, error) {
 		leg, answer = r.checkLegs(ctx, f)
 	}
 	switch {
+	case errors.Is(answer, refusal.NonceTooLow) && f.IsSpent:
+		return nil, f.asSpent()
 	case errors.Is(answer, refusal.NonceTooLow) && f.Nonces == protocol.NoncesUnsettled && leg < len(f.Request.Txs):
 		return nil, r.withSettledNonce(ctx, &f.Request.Txs[leg], leg)
 	case answer == f.Err && f.deniesPromise():

@@ -249,8 +249,8 @@ func (d *dispatcher) prepare(c *call) {
 		params[i] = v.MarshalTo(nil)
 		paramBytes += len(params[i])
 	}
-	if paramBytes > maxParamBytes {
-		c.err = tooLarge("the parameters of this method take at most %d MiB", maxParamBytes>>20)
+	if limit := max(maxParamBytes, d.server.ParamBytes[string(c.method)]); paramBytes > limit {
+		c.err = tooLarge("the parameters of this method take at most %d MiB", limit>>20)
 		return
 	}
 	name, queuedBytes := string(c.method), bytesPerAnswer+params.memory()

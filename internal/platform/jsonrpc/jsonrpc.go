@@ -89,6 +89,8 @@ type Server struct {
 	// Unrepeatable names the Methods whose result a second call cannot get again. If there is no room for such a result,
 	// the call's outcome is unknown, because a refusal would say that it had no effect.
 	Unrepeatable map[string]bool
+	// ParamBytes has the limit on the parameters of each of the Methods that may take more than the usual 1 MiB.
+	ParamBytes map[string]int
 	// Poller, if set, reads the server's WebSockets, and starts their small Ordered calls on its own thread.
 	// The Ordered methods must then take microseconds, and wait for nothing.
 	Poller *poll.Poller

@@ -327,6 +327,10 @@ func (b *Book) orEarlierPromise(r *protocol.Request, decision Decision) Decision
 	if r.Kind == protocol.KindPromise && decision.Refusal != refusal.None {
 		decision.Nonces = b.noncesOf(r)
 	}
+	if decision.Refusal == refusal.NonceTooLow && decision.Nonces == protocol.NoncesUnsettled {
+		tx, c := &r.Txs[decision.Leg], b.chainOf(r, int(decision.Leg))
+		decision.IsSpent = c.hasTrueAccounts() && tx.Nonce < c.accounts.Get(tx.From).Nonce
+	}
 	if decision.Refusal == refusal.Expired {
 		decision = b.withDoubts(r, decision)
 		decision.NeverPromised = !decision.MayHaveBroken && !b.mayHaveLost(r) && b.noneBrokeSince(r.NearItsEndMs(b.genesis))

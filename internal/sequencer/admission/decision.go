@@ -18,7 +18,8 @@ type Decision struct {
 	Leg uint8
 	// Nonces comes with the refusal of a request for a promise.
 	Nonces protocol.Nonces
-	// NeverPromised, MayHaveBroken and OverriddenAtMs are those of protocol.Outcome.
+	// IsSpent, NeverPromised, MayHaveBroken and OverriddenAtMs are those of protocol.Outcome.
+	IsSpent        bool
 	NeverPromised  bool
 	MayHaveBroken  bool
 	OverriddenAtMs uint64

@@ -104,3 +104,17 @@ func TestARefusalSaysWhatTheBookKnowsOfItsNonces(t *testing.T) {
 	w.windows[ferrow].Due = 5
 	expect(protocol.NoncesUnsettled, spend{from: 1, to: 3})
 }
+
+func TestARefusalSaysIfAFinalBlockHasUsedItsNonceWhileTheNextIsInDoubt(t *testing.T) {
+	w := newWalletRig(t)
+	w.promised(nonce(0))
+	w.windows[ferrow].First = 6
+	w.promised(nonce(1))
+	w.finalize(ferrow, protocol.Inclusion{Block: 5, End: 1})
+	w.windows[ferrow].First, w.windows[ferrow].Due = 7, 6
+	for n, isSpent := range []bool{true, false} {
+		if d := w.ask(w.request(rival(uint64(n)))); d.Nonces != protocol.NoncesUnsettled || d.IsSpent != isSpent {
+			t.Errorf("for nonce %d, the decision is %+v", n, d)
+		}
+	}
+}
