@@ -15,6 +15,9 @@
   `TestPrunedRecordsWithDamageInDifferentBlocksGiveAWholeOne`,
   `TestSettlementRepairsWhatItCanProveAfterAllMembersHaveStopped` and
   `TestARecentBlockThatNoMemberHasKeepsTheNodeDownAndNamesTheCommand`.
-- **Limit:** The rules read the last 420 blocks or so. If one of those is damaged on every member, settlement stays down
-  and names `keelhaul recover`, which can take it from an oracle. A block that is damaged in every copy is gone: two
-  records that differ only in the bytes which the damage has overwritten leave the same copies. See bug 1599.
+- **Later:** The proof of the limit assumed that damage hits the same bytes of every copy. A member now also mends a block from what is left of the copies: it takes each byte
+  from most of them, tries each copy where there is no majority, and checks the result by its own checksum and the block's hash. The remains follow the end of the
+  usual transfer, where release 6 does not read. `TestABlockThatIsDamagedAtOtherBytesOnEveryMemberIsMended` fails without that. Rollups' blocks are not mended so; see bug 4301.
+- **Limit:** The rules read the last 420 blocks or so. If the same bytes of one of those are damaged on every member, settlement stays down
+  and names `keelhaul recover`, which can take it from an oracle. A block that has lost the same bytes in every copy is gone: two
+  records that differ only in those bytes leave the same copies. See bug 1599.

@@ -8,7 +8,8 @@
 //
 // # Invariants
 //
-//   - Every byte that a read returns has been checked against a checksum. Damage gives [ErrCorrupt] instead of data.
+//   - Every byte that a read returns has been checked against a checksum. Damage gives [ErrCorrupt] instead of data. Only
+//     [Log.Remains] returns what is damaged.
 //   - After a crash, a Log holds consecutive records, including all that were synced and not dropped since. Records
 //     that were durably dropped never come back. [Log.Reset] describes the one exception.
 //   - In a Log with [Options.KeepHoles], damage to a synced record costs no other record. A crash leaves no hole.

@@ -1,7 +1,8 @@
 // Package store keeps what the settlement record and the chains both have on a disk: a log of blocks that may have
 // holes, and checkpoints of the state that follows from those blocks.
 //
-// log.go has the Log, repair.go fills its holes from peers, and checkpoints.go has the Checkpoints.
+// log.go has the Log, repair.go fills its holes from peers, mend.go does so from damaged copies, and
+// checkpoints.go has the Checkpoints.
 //
 // Invariants:
 //   - Damage costs only the log records that it has touched, and fails only the reads of those.

@@ -28,25 +28,50 @@ type Peer func(ctx context.Context, want Span, read func(*bufio.Reader) error) e
 
 // Send writes the records of a span, newest first, for as long as the log has them intact. In that order, each block
 // can be checked against the hash that the block after it names. Each record follows its length, and a zero ends them.
+// The remains of the record that has ended them follow in the same way, for Mend.
 func (l *Log) Send(w io.Writer, want Span) (err error) {
-	var record []byte
+	var record, remains []byte
 	for number := want.Last; want.First <= number && number <= want.Last; number-- {
 		record, err = l.ReadInto(number, record)
 		if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, disk.ErrNoRecord) {
+			remains = l.Remains(number).Bytes
 			break
 		}
 		if err == nil {
-			_, err = w.Write(binary.AppendUvarint(nil, uint64(len(record))))
-		}
-		if err == nil {
-			_, err = w.Write(record)
+			err = writeItem(w, record)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	_, err = w.Write(binary.AppendUvarint(nil, 0))
+	if err := writeItem(w, nil); err != nil || len(remains) == 0 {
+		return err
+	}
+	return writeItem(w, remains)
+}
+
+func writeItem(w io.Writer, item []byte) error {
+	_, err := w.Write(binary.AppendUvarint(nil, uint64(len(item))))
+	if err == nil && len(item) > 0 {
+		_, err = w.Write(item)
+	}
 	return err
+}
+
+// readItem reads what writeItem has written. It returns nil for an empty item, and with any error.
+func readItem(in *bufio.Reader) ([]byte, error) {
+	length, err := binary.ReadUvarint(in)
+	if err != nil || length == 0 {
+		return nil, err
+	}
+	if length > maxRecordBytes {
+		return nil, fmt.Errorf("the peer sends a record of %d bytes", length)
+	}
+	item := make([]byte, length)
+	if _, err := io.ReadFull(in, item); err != nil {
+		return nil, err
+	}
+	return item, nil
 }
 
 // Repair asks each peer once for what is left of each hole, newest first. It passes each record to accept, which checks
@@ -101,22 +126,10 @@ func Denied(ctx context.Context, holes []Span, peers []Peer) (denied []Span) {
 
 // fetch passes on the records that a peer sends for a span.
 func fetch(ctx context.Context, peer Peer, want Span, take func(record []byte) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(silenceTimeout, cancel)
-	defer silence.Stop()
-	return peer(ctx, want, func(r *bufio.Reader) error {
-		in := bufio.NewReader(watchedReader{r, silence})
+	return ask(ctx, peer, want, func(in *bufio.Reader) error {
 		for range want.Last - want.First + 1 {
-			length, err := binary.ReadUvarint(in)
-			if err != nil || length == 0 {
-				return err
-			}
-			if length > maxRecordBytes {
-				return fmt.Errorf("the peer sends a record of %d bytes", length)
-			}
-			record := make([]byte, length)
-			if _, err := io.ReadFull(in, record); err != nil {
+			record, err := readItem(in)
+			if record == nil {
 				return err
 			}
 			if err := take(record); err != nil {
@@ -125,6 +138,15 @@ func fetch(ctx context.Context, peer Peer, want Span, take func(record []byte) e
 		}
 		return nil
 	})
+}
+
+// ask calls a peer, and gives up if that falls silent.
+func ask(ctx context.Context, peer Peer, want Span, read func(*bufio.Reader) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(silenceTimeout, cancel)
+	defer silence.Stop()
+	return peer(ctx, want, func(r *bufio.Reader) error { return read(bufio.NewReader(watchedReader{r, silence})) })
 }
 
 // A watchedReader runs its timer only while it waits for the peer, so that this node's own slow disk does not count.

@@ -115,7 +115,14 @@ func (s *Store) Repair(
 	for rest := holes; len(rest) > 0 && isExhausted && err == nil; rest = s.checkableBeforeLast(rest) {
 		isExhausted, err = store.Repair(ctx, rest, peers, accept)
 	}
-	if isExhausted {
+	for i := 0; repaired == 0 && err == nil && i < len(holes); i++ {
+		if mended := s.log.Mend(ctx, holes[i].Last, peers); mended != nil {
+			if err = accept(holes[i].Last, mended); errors.Is(err, store.ErrRejected) {
+				err = nil
+			}
+		}
+	}
+	if isExhausted && repaired == 0 {
 		s.mu.Lock()
 		s.lost = holes
 		s.mu.Unlock()

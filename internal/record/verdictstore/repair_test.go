@@ -7,6 +7,8 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -69,6 +71,47 @@ func TestPrunedRecordsWithDamageInDifferentBlocksGiveAWholeOne(t *testing.T) {
 	must(t, other.Repair(t.Context(), peerOf(f, intact)))
 	wantState(t, f, g)
 	wantState(t, other, g)
+}
+
+// Guarantees: G23.
+func TestABlockThatIsDamagedAtOtherBytesOnEveryMemberIsMended(t *testing.T) {
+	t.Parallel()
+	g := storetest.LongGame(t)
+	block := g.Blocks[169].Bytes
+	flip := func(at int) func([]byte) { return func(fromBlock []byte) { fromBlock[at] ^= 4 } }
+	zero := func(at int) func([]byte) { return func(fromBlock []byte) { clear(fromBlock[at:][:4096]) } }
+	inTheVerdicts := flip(len(block) + 5)
+	for name, damages := range map[string][]func([]byte){
+		"a bit in each of three":         {flip(100), flip(101), inTheVerdicts},
+		"a bit in each of two":           {flip(100), inTheVerdicts},
+		"a sector in each of three": {zero(1000), zero(9000), zero(20_000)},
+		"a sector in each of two":        {zero(1000), zero(9000)},
+	} {
+		var stores []*Store
+		for _, damage := range damages {
+			dir := t.TempDir()
+			storetest.Fill(t, g, dir, 1, g.Height)
+			for path, content := range storetest.FilesIn(t, filepath.Join(dir, RecordDir)) {
+				if stored := []byte(content); bytes.Contains(stored, block) {
+					damage(stored[bytes.Index(stored, block):])
+					must(t, os.WriteFile(path, stored, 0o644))
+				}
+			}
+			stores = append(stores, storetest.OpenStore(t, g, dir, 1))
+			defer stores[len(stores)-1].Close()
+		}
+		var peers []store.Peer
+		for _, other := range stores[1:] {
+			peers = append(peers, peerOf(other, intact)...)
+		}
+		if slices.ContainsFunc(stores, func(s *Store) bool { return s.Phase() != Repairing }) {
+			t.Fatalf("%s: the damage stops nobody", name)
+		}
+		if must(t, stores[0].Repair(t.Context(), peers)); stores[0].Phase() != Whole {
+			t.Fatalf("%s: the block is not mended", name)
+		}
+		wantState(t, stores[0], g)
+	}
 }
 
 func TestARecentBlockThatNoMemberHasKeepsTheNodeDownAndNamesTheCommand(t *testing.T) {

@@ -1,0 +1,52 @@
+package disk
+
+import "encoding/binary"
+
+// Remains are what a disk still holds of a damaged record. They are the only bytes that this package returns unchecked.
+type Remains struct {
+	// Bytes ends with the record's last byte, and begins some bytes before its first. An unreadable page is zeros.
+	Bytes []byte
+	// Length is the record's length, or 0 if its header is damaged too.
+	Length int
+	// Matches reports whether some bytes have the record's checksum. It is nil if Length is 0.
+	Matches func(record []byte) bool
+}
+
+// Remains returns what is left of a record that is a hole, which may be nothing.
+func (l *Log) Remains(number uint64) (r Remains) {
+	l.reading.RLock()
+	defer l.reading.RUnlock()
+	s, hole := l.findHole(number)
+	if s == nil {
+		return r
+	}
+	r.Bytes = make([]byte, hole.end-hole.start)
+	for at := hole.start; at < hole.end; at = pageEnd(at + 1) {
+		page := r.Bytes[at-hole.start : min(pageEnd(at+1), hole.end)-hole.start]
+		if _, err := s.file.ReadAt(page, at); err != nil {
+			clear(page)
+		}
+	}
+	for _, start := range []int64{hole.start, pageEnd(hole.start)} {
+		length := hole.end - start - headerBytes
+		if length <= 0 {
+			break
+		}
+		if header := r.Bytes[start-hole.start:]; int64(binary.LittleEndian.Uint32(header)) == length {
+			sum := binary.LittleEndian.Uint32(header[4:])
+			r.Length, r.Matches = int(length), func(record []byte) bool { return s.checksum(number, record) == sum }
+		}
+	}
+	return r
+}
+
+// findHole is find for a record that is damaged.
+func (l *Log) findHole(number uint64) (*segment, record) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	i := l.index(number)
+	if i < 0 || number >= l.segments[i].next() || !l.segments[i].records[number-l.segments[i].first].isHole {
+		return nil, record{}
+	}
+	return l.segments[i], l.segments[i].records[number-l.segments[i].first]
+}

@@ -1,0 +1,89 @@
+package store
+
+import (
+	"bufio"
+	"context"
+	"slices"
+)
+
+// A record that is damaged on every disk is seldom damaged at the same bytes. So what is left of the copies can give it back.
+
+const (
+	// disputeGap is how many undisputed bytes part two disputes. Fewer may agree by chance, within one damaged sector.
+	disputeGap = 64
+	// maxTries bounds the choices among the copies that are held against the checksum.
+	maxTries = 256
+)
+
+// Mend returns a damaged record, from its remains here and at the peers, or nil. Only a checksum of 32 bits vouches for the
+// result, so the log's owner must check it as it does a peer's record.
+func (l *Log) Mend(ctx context.Context, number uint64, peers []Peer) []byte {
+	own := l.Remains(number)
+	if own.Length == 0 {
+		return nil
+	}
+	var copies [][]byte
+	add := func(remains []byte) {
+		if len(remains) >= own.Length {
+			copies = append(copies, remains[len(remains)-own.Length:])
+		}
+	}
+	add(own.Bytes)
+	for _, peer := range peers {
+		_ = ask(ctx, peer, Span{First: number, Last: number}, func(in *bufio.Reader) error { // The others may be enough.
+			if intact, err := readItem(in); err != nil || intact != nil { // That one is for Repair.
+				return err
+			}
+			remains, err := readItem(in)
+			add(remains)
+			return err
+		})
+	}
+	return combine(copies, own.Matches)
+}
+
+// combine takes each byte from most of the copies. Where they have no majority, it tries each copy's bytes.
+func combine(copies [][]byte, matches func([]byte) bool) []byte {
+	record := slices.Clone(copies[0])
+	var disputes [][2]int // the start and the end of each
+	for at := range record {
+		value, hasMajority := majorityAt(copies, at)
+		switch last := len(disputes) - 1; {
+		case hasMajority:
+			record[at] = value
+		case last >= 0 && at-disputes[last][1] < disputeGap:
+			disputes[last][1] = at + 1
+		default:
+			disputes = append(disputes, [2]int{at, at + 1})
+		}
+	}
+	for try := range maxTries {
+		choices := try
+		for _, d := range disputes {
+			copy(record[d[0]:d[1]], copies[choices%len(copies)][d[0]:])
+			choices /= len(copies)
+		}
+		if choices > 0 || (try > 0 && len(copies) == 1) {
+			break
+		}
+		if matches(record) {
+			return record
+		}
+	}
+	return nil
+}
+
+func majorityAt(copies [][]byte, at int) (value byte, hasMajority bool) {
+	for _, candidate := range copies {
+		votes := 0
+		for _, other := range copies {
+			if other[at] == candidate[at] {
+				votes++
+			}
+		}
+		if 2*votes > len(copies) {
+			return candidate[at], true
+		}
+	}
+	return 0, false
+}
