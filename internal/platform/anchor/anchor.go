@@ -106,7 +106,7 @@ func Open(fsys disk.FS, path, dataDir string) (*File, error) {
 	switch f.AtStart, f.storedStamp, err = ReadStamped(fsys, path); {
 	case errors.Is(err, fs.ErrNotExist):
 		f.Lost = f.isMarked
-	case errors.Is(err, disk.ErrCorrupt):
+	case disk.IsDamage(err):
 		f.Lost = true
 	case err != nil:
 		return nil, err

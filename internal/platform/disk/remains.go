@@ -1,6 +1,29 @@
 package disk
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+)
+
+// ReadAround fills p from an offset, with zeros for the pages that the disk cannot read, and for what lies beyond the file's end.
+// isReadable is false if there was such a page.
+func ReadAround(f File, p []byte, offset int64) (isReadable bool, err error) {
+	n, err := f.ReadAt(p, offset)
+	clear(p[n:])
+	if errors.Is(err, io.EOF) {
+		return true, nil
+	}
+	if !IsDamage(err) {
+		return true, err
+	}
+	for at, end := offset, offset+int64(len(p)); at < end; at = pageEnd(at + 1) {
+		if _, err := f.ReadAt(p[at-offset:min(pageEnd(at+1), end)-offset], at); err != nil && !isUnreadable(err) {
+			return false, err
+		}
+	}
+	return false, nil
+}
 
 // Remains are what a disk still holds of a damaged record. They are the only bytes that this package returns unchecked.
 type Remains struct {
@@ -21,11 +44,8 @@ func (l *Log) Remains(number uint64) (r Remains) {
 		return r
 	}
 	r.Bytes = make([]byte, hole.end-hole.start)
-	for at := hole.start; at < hole.end; at = pageEnd(at + 1) {
-		page := r.Bytes[at-hole.start : min(pageEnd(at+1), hole.end)-hole.start]
-		if _, err := s.file.ReadAt(page, at); err != nil {
-			clear(page)
-		}
+	if _, err := ReadAround(s.file, r.Bytes, hole.start); err != nil {
+		return Remains{}
 	}
 	for _, start := range []int64{hole.start, pageEnd(hole.start)} {
 		length := hole.end - start - headerBytes

@@ -82,10 +82,10 @@ func TestABlockThatIsDamagedAtOtherBytesOnEveryMemberIsMended(t *testing.T) {
 	zero := func(at int) func([]byte) { return func(fromBlock []byte) { clear(fromBlock[at:][:4096]) } }
 	inTheVerdicts := flip(len(block) + 5)
 	for name, damages := range map[string][]func([]byte){
-		"a bit in each of three":         {flip(100), flip(101), inTheVerdicts},
-		"a bit in each of two":           {flip(100), inTheVerdicts},
+		"a bit in each of three":    {flip(100), flip(101), inTheVerdicts},
+		"a bit in each of two":      {flip(100), inTheVerdicts},
 		"a sector in each of three": {zero(1000), zero(9000), zero(20_000)},
-		"a sector in each of two":        {zero(1000), zero(9000)},
+		"a sector in each of two":   {zero(1000), zero(9000)},
 	} {
 		var stores []*Store
 		for _, damage := range damages {

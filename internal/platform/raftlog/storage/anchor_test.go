@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -283,5 +284,56 @@ func TestAnAnchorThatCannotBeLockedIsKept(t *testing.T) {
 	mustSucceed(t, err)
 	if files.Close() != nil || stored.Anchor.IsLost || stored.Anchor.End.Index != 1 {
 		t.Errorf("the next start finds %+v", stored.Anchor)
+	}
+}
+
+// badSectorsFS cannot read some pages of the first file that it opens.
+type badSectorsFS struct {
+	disk.FS
+	offsets []int64
+}
+
+type badSectorsFile struct {
+	disk.File
+	offsets []int64
+}
+
+func (fsys *badSectorsFS) OpenFile(path string, flags int) (disk.File, error) {
+	f, err := fsys.FS.OpenFile(path, flags)
+	defer func() { fsys.offsets = nil }()
+	return badSectorsFile{f, fsys.offsets}, err
+}
+
+func (f badSectorsFile) ReadAt(p []byte, offset int64) (int, error) {
+	if slices.ContainsFunc(f.offsets, func(bad int64) bool { return offset <= bad && bad < offset+int64(len(p)) }) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+// Guarantees: G23.
+func TestAnUnreadableSectorOfAnAnchorCostsNoMoreThanItsSlot(t *testing.T) {
+	for _, c := range []struct {
+		badSectors []int64
+		end        uint64 // 0 if the anchor is lost
+	}{{[]int64{2 * pageBytes, slotBytes + pageBytes}, 3}, {[]int64{0}, 3}, {[]int64{slotBytes}, 2}, {[]int64{0, slotBytes}, 0}} {
+		path := t.TempDir() + "/a"
+		a, err := openAnchor(disk.OS, path, "/data")
+		mustSucceed(t, err)
+		for index := range uint64(3) {
+			mustSucceed(t, a.write(Anchor{End: protocol.Basis{Index: index + 1, Term: 1}}))
+		}
+		mustSucceed(t, a.file.Close())
+		for _, fsys := range []disk.FS{&badSectorsFS{disk.OS, c.badSectors}, disk.OS} { // The sectors may become readable again.
+			a, err := openAnchor(fsys, path, "/data")
+			mustSucceed(t, err)
+			found := a.last.Anchor
+			if !found.IsLost {
+				mustSucceed(t, a.write(found))
+			}
+			if a.file.Close() != nil || found.End.Index != c.end || found.IsLost != (c.end == 0) {
+				t.Errorf("with the bad sectors %v, a start finds %+v", c.badSectors, found)
+			}
+		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -69,7 +68,12 @@ func openAnchor(fsys disk.FS, path, dataDir string) (*anchorFile, error) {
 	if err != nil && !isInUse {
 		return nil, errors.Join(fmt.Errorf("%w; the anchors need a file system with working locks", err), a.file.Close())
 	}
-	if err = errors.Join(a.read(0), a.read(slotBytes)); err == nil && isInUse {
+	stored := make([]byte, 2*slotBytes)
+	isReadable, err := disk.ReadAround(a.file, stored, 0)
+	a.take(stored[:slotBytes])
+	a.take(stored[slotBytes:])
+	// An unreadable slot counts as a torn one. If there is no other, it must not come back later, with its higher Serial.
+	if err == nil && (isInUse || (!isReadable && a.last.Serial == 0)) {
 		err = a.replace(fsys)
 	}
 	err = errors.Join(err, fsys.SyncDir(filepath.Dir(path)))
@@ -82,8 +86,8 @@ func openAnchor(fsys disk.FS, path, dataDir string) (*anchorFile, error) {
 	return a, nil
 }
 
-// replace leaves the file to another process of the same node, which has another data directory, and begins a new one. This
-// process is then as on a new machine, and the other's anchor ends with it.
+// replace begins a new file, so that this process is as on a new machine. The old one may be in use by another process of the
+// same node, which has another data directory. That one's anchor ends with it.
 func (a *anchorFile) replace(fsys disk.FS) error {
 	path := a.file.Name()
 	if err := fsys.Remove(path); err != nil {
@@ -97,26 +101,21 @@ func (a *anchorFile) replace(fsys disk.FS) error {
 	return errors.Join(a.file.LockToWrite(math.MaxInt), file.Close())
 }
 
-// read takes the slot at an offset, if it is valid, and the latest so far.
-func (a *anchorFile) read(offset int64) error {
-	stored := make([]byte, slotBytes)
-	if _, err := a.file.ReadAt(stored, offset); err != nil && !errors.Is(err, io.EOF) {
-		return err
-	}
+// take makes a stored slot the last one, if it is valid, and the latest so far.
+func (a *anchorFile) take(stored []byte) {
 	end := slotHeaderBytes + int(binary.BigEndian.Uint32(stored[4:]))
 	if end > slotBytes || binary.BigEndian.Uint32(stored) != crc32.Checksum(stored[4:end], castagnoli) {
-		return nil
+		return
 	}
 	var s slot
 	if protobuf.Decode(stored[slotHeaderBytes:end], &s) != nil || s.Serial <= a.last.Serial {
-		return nil
+		return
 	}
 	for i, e := range s.Entries {
 		index := s.Anchor.Base.Index + 1 + uint64(i)
 		s.Anchor.Carried = append(s.Anchor.Carried, &pb.Entry{Index: &index, Term: &e.Term, Data: e.Data})
 	}
 	a.last = s
-	return nil
 }
 
 // write durably replaces the anchor.
