@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -105,7 +106,7 @@ func (j *judge) checkLookups() {
 			}
 			_ = json.Unmarshal(call.Result, &found) // An answer that cannot be read has no promise's hash.
 			hash, _ := promiseHash(&found.Receipt)
-			isWrongStage := found.Stage == map[string]string{"honored": "broken", "broken": "final"}[h.verdict]
+			isWrongStage := slices.Contains(map[string][]string{"honored": {"broken", "paid"}, "broken": {"final"}}[h.verdict], found.Stage)
 			j.expect(promisesFound, hash == h.promiseHash && !isWrongStage,
 				"promise %d, received at %s, is %s, and at %s its leg's hash found %s %.100s", h.receipt.Promise.Sequence,
 				timeOfDay(h.received), h.verdict, timeOfDay(call.Answered), call.outcome(), call.Result)

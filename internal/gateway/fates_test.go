@@ -214,11 +214,11 @@ func TestEveryEntranceTellsTheFateOfAnOldRequest(t *testing.T) {
 		"missed, oracles away":      {past{verdict: "broken", refused: lagging, nonces: free, away: oracles}, "chain_lagging unavailable unavailable - - - unavailable"},
 		"missed, then an override":  {past{verdict: "broken", refused: lagging, nonces: unknown, isOverridden: true}, "- - - - - promise_broken broken:missed"},
 		"missed, override, gap":     {past{verdict: "broken", refused: lagging, nonces: unknown, isOverridden: true, hasGap: true}, "- - - - - - broken:missed"},
-		"renewed, lost":             {past{verdict: "broken", hasLanded: true, refused: tooLow, nonces: taken, isOverridden: true}, paid + "found broken:landed"},
-		"renewed, lost, pruned":     {past{verdict: "broken", hasLanded: true, refused: tooLow, nonces: taken, isOverridden: true, pruned: "ferrow"}, paid + "pruned broken:landed"},
-		"renewed, lost, chain away": {past{verdict: "broken", hasLanded: true, refused: lagging, nonces: unknown, isOverridden: true, away: "ferrow"}, inDoubt + "- broken:open"},
-		"late":                      {past{verdict: "broken", atDeadline: true, hasLanded: true, refused: tooLow, nonces: taken}, paid + "found broken:landed"},
-		"late, chain away":          {past{verdict: "broken", atDeadline: true, hasLanded: true, refused: lagging, nonces: taken, away: "ferrow"}, inDoubt + "- broken:open"},
+		"renewed, lost":             {past{verdict: "broken", hasLanded: true, refused: tooLow, nonces: taken, isOverridden: true}, paid + "found paid:landed"},
+		"renewed, lost, pruned":     {past{verdict: "broken", hasLanded: true, refused: tooLow, nonces: taken, isOverridden: true, pruned: "ferrow"}, paid + "pruned paid:landed"},
+		"renewed, lost, chain away": {past{verdict: "broken", hasLanded: true, refused: lagging, nonces: unknown, isOverridden: true, away: "ferrow"}, inDoubt + "- paid:open"},
+		"late":                      {past{verdict: "broken", atDeadline: true, hasLanded: true, refused: tooLow, nonces: taken}, paid + "found paid:landed"},
+		"late, chain away":          {past{verdict: "broken", atDeadline: true, hasLanded: true, refused: lagging, nonces: taken, away: "ferrow"}, inDoubt + "- paid:open"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := c.start(t)
@@ -334,7 +334,7 @@ func TestABundlesOtherLegIsNotCalledMissedWhileARequestForItWaits(t *testing.T) 
 	other, bundle := common.Hash{1}, oldPromise
 	bundle.Legs = []promise.Leg{oldPromise.Legs[0], {ChainID: ferrow, BlockNumber: 5, TxHash: other}}
 	found := map[string]any{"promise": json.RawMessage(bundle.AppendJSON(nil)), "status": "broken", "missed": 2, "recorded": "0x1"}
-	for want, ofOther := range map[string]refusal.Reason{"broken:landed:missed": refusal.None, "broken:landed:open": refusal.Unavailable} {
+	for want, ofOther := range map[string]refusal.Reason{"paid:landed:missed": refusal.None, "paid:landed:open": refusal.Unavailable} {
 		s := newTestNetwork(t)
 		s.serve("oracle-1", jsonrpc.Methods{"keelhaul_findPromise": always(found, nil)})
 		s.serve("ferrow", past{}.chain())
@@ -429,8 +429,8 @@ var exactLookUp = fmt.Sprintf(`[%q,{"exact":true}]`, oldTx.Hash())
 // Guarantees: G2.
 func TestAPlainLookUpCallsNoLegMissedThatHasLandedOrMay(t *testing.T) {
 	for want, p := range map[string]past{
-		"broken:landed": {verdict: "broken", atDeadline: true, hasLanded: true},
-		"broken:open":   {verdict: "broken", atDeadline: true, away: "ferrow"},
+		"paid:landed":   {verdict: "broken", atDeadline: true, hasLanded: true},
+		"paid:open":     {verdict: "broken", atDeadline: true, away: "ferrow"},
 		"broken:missed": {verdict: "broken", atDeadline: true},
 	} {
 		p.start(t).wantGist(t, "/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash()), want)

@@ -109,7 +109,7 @@ var fateNames = map[resolver.Fate]string{
 
 // statusOptions are the second parameter of keelhaul_getTransactionStatus.
 type statusOptions struct {
-	// Exact asks for the stages paid and none, and the fate unknown. Without it, they are broken, null and open.
+	// Exact asks for the stage none and the fate unknown. Without it, they are null and open.
 	Exact bool
 }
 
@@ -125,7 +125,7 @@ func (o *statusOptions) UnmarshalJSON(text []byte) error {
 func (s *transactionStatus) describeBreak(fates []resolver.Fate, options statusOptions) {
 	s.Stage = "broken"
 	for _, fate := range fates {
-		if options.Exact && fate != resolver.Absent {
+		if fate != resolver.Absent {
 			s.Stage = "paid"
 		}
 		if !options.Exact && fate == resolver.Unknown {

@@ -17,7 +17,7 @@ func TestAMissedLegStaysMissedOnceItsBlockIsPruned(t *testing.T) {
 		"and with a gap in the index":       {verdict: "broken", atDeadline: true, hasGap: true},
 		"with a gap, and after an override": {verdict: "broken", hasGap: true, isOverridden: true},
 	} {
-		for isIndexed, want := range map[bool]string{true: "broken:missed", false: "broken:pruned"} {
+		for isIndexed, want := range map[bool]string{true: "broken:missed", false: "paid:pruned"} {
 			s, chain := newTestNetwork(t), p.chain()
 			chain["eth_getHeaderByNumber"], chain["keelhaul_isIndexedFrom"] = always(nil, refusal.Pruned), always(isIndexed, nil)
 			s.serve("oracle-1", p.oracle("oracle-1"))
@@ -41,7 +41,7 @@ func TestALegIsNotCalledPrunedWhileItsIndexMayKnowIt(t *testing.T) {
 	s.serve("oracle-1", p.oracle("oracle-1"))
 	s.serve("ferrow", chain)
 	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 2, script: p.decide})
-	s.wantGist(t, "/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash()), "broken:open")
+	s.wantGist(t, "/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash()), "paid:open")
 }
 
 func TestADistantExpiryDeniesNoPromiseThatAnOverrideMayHaveLost(t *testing.T) {
@@ -76,7 +76,7 @@ func TestABundlesOtherLegIsNotCalledMissedBeyondTheIndex(t *testing.T) {
 	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_findPromise": always(found, nil)})
 	s.serve("ferrow", chain)
 	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 2, script: past{}.decide})
-	s.wantGist(t, "/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash()), "broken:landed:pruned")
+	s.wantGist(t, "/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash()), "paid:landed:pruned")
 }
 
 func TestALostBlockIsNeitherAwaitedNorTakenForAMiss(t *testing.T) {

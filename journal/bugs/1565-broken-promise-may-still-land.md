@@ -15,15 +15,11 @@
   new formats. A voided leg would also split a bundle whose other legs have landed. The patch was not run on real
   processes.
 - **Test:** `TestEveryEntranceTellsTheFateOfAnOldRequest`, `TestAPlainLookUpCallsNoLegMissedThatHasLandedOrMay` and `TestAPromiseWhoseLegLandsLateIsNotCalledBroken`.
-- **Later:** With `{exact: true}`, the stage is `broken` only if every leg has missed, and otherwise `paid`. Both clients and
-  `keelhaul lookup` report that. The form without the option keeps its values, since the API's shapes are fixed. To be sure that
+- **Later:** The stage is `broken` only if every leg has missed, and otherwise `paid`. Release 6 said so only with `{exact: true}`, so that
+  no program would wait for ever for `final` or `broken`. But such a program is the very one that pays twice, so since release 7 the plain form says
+  it too. Both clients of release 6 pass `paid` on, and the changelog tells other programs. To be sure that
   a leg never lands, its sender uses its nonce. See [replacing-by-nonce.md](../replacing-by-nonce.md).
-- **Limit:** No form of the look-up calls a leg dead that can land. The plain form's `broken` is true of the *promise*, whose penalty has been paid, and
-  every such answer has `legs`, which says `landed` or `open` of such a transaction. Release 5 documents just that, and says to pay anew only for a
-  leg that has `missed`. Both clients and the command line ask in the plain form, and report `paid`.
-  - **No other stage would do.** Release 5 says that a promise ends as `final` or `broken`, so its programs wait for one of the two. Take a promise that was paid,
-    and whose leg has landed since. Nothing about it will ever change. `final` would say that it was honored, which is false. Any third stage,
-    an error or null would leave those programs waiting for ever. Only `broken` is left.
+- **Limit:** No form of the look-up says `broken` of a leg that has landed or can land. But a promise can be paid, and its leg still land.
   - **The leg cannot be kept from landing.** Take two runs in which a chain seals the leg's block in time, and shows it to its users. In one it then loses
     its link to settlement until after the deadline. The chain cannot tell them apart when it seals, so it shows the block in both. Settlement cannot tell the
     second run from one with a dead chain, so it pays at the deadline. Either a block that was shown is then undone, with all its other legs, or the paid leg lands.

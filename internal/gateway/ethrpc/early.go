@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -12,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -24,6 +26,10 @@ var stateReads = map[string]int{
 	"eth_call": 1, "eth_createAccessList": 1, "eth_estimateGas": 1, "eth_getBalance": 1, "eth_getCode": 1, "eth_getStorageAt": 2,
 	"eth_simulateV1": 1, "debug_traceCall": 1,
 }
+
+// ethersCacheTime is how long ethers keeps the answer to each read, its sender's nonce included. A program that gets a receipt sooner
+// signs its next transaction with the same nonce, or reads the state from before.
+const ethersCacheTime = 250 * time.Millisecond
 
 // EarlyServer returns the handler for /chain/NAME/early of the EVM chain with that index.
 func (all *Endpoints) EarlyServer(chain int) *jsonrpc.Server {
@@ -47,9 +53,10 @@ func pendingForLatest(method jsonrpc.Method, blockAt int) jsonrpc.Method {
 }
 
 // orEarlyReceipt wraps eth_getTransactionReceipt. Its null says only that the transaction is in no block, and so stands if no early
-// receipt can be had.
+// receipt can be had. An early receipt takes ethersCacheTime from the call, since the reads before it may have gone to another gateway.
 func (e *endpoint) orEarlyReceipt(method jsonrpc.Method) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		asked := time.Now()
 		landed, err := method(ctx, p)
 		var hash common.Hash
 		if encoded, _ := landed.(jsonrpc.Encoded); err != nil || string(encoded) != "null" || p.Bind(&hash) != nil {
@@ -62,7 +69,11 @@ func (e *endpoint) orEarlyReceipt(method jsonrpc.Method) jsonrpc.Method {
 			return nil, nil
 		}
 		var early *earlyReceipt
-		fairqueue.Wait(ctx, func() { early = e.earlyReceipt(ctx, receipt, hash) })
+		fairqueue.Wait(ctx, func() {
+			if early = e.earlyReceipt(ctx, receipt, hash); early != nil {
+				rpcclient.Sleep(ctx, ethersCacheTime-time.Since(asked))
+			}
+		})
 		return early, nil
 	}
 }

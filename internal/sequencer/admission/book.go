@@ -300,7 +300,7 @@ func (b *Book) judge(e *Entry, r *protocol.Request) (id *common.Hash, decision D
 	}
 	switch {
 	case r.Objection != refusal.None && b.Rules >= Rules8:
-		return id, Decision{Refusal: r.Objection, Leg: r.ObjectingLeg}
+		return id, b.object(r)
 	case e.Stale || b.isTooFarAhead() || b.broken.has(id, b.ClockMs):
 		// With a stale settlement status, no deadline can be set. A request whose promise has broken must not get a
 		// second promise; FindEarlier will find the first one.

@@ -23,6 +23,15 @@ func (b *Book) answerReceiptQuery(r *protocol.Request) Decision {
 	return b.orEarlierPromise(r, Decision{Refusal: refusal.Unavailable, earlierSinceMs: b.rememberedThroughAWait()})
 }
 
+// object refuses a request to whose terms a sender has not consented. If the same legs wait under other terms, that reason would
+// hide that they may yet be promised. It changes only the reason, and so no promise depends on it.
+func (b *Book) object(r *protocol.Request) Decision {
+	if slices.ContainsFunc(b.waiting.byID[r.ID], func(w *waiter) bool { return w.request.ID == r.ID }) {
+		return Decision{Refusal: refusal.Unavailable}
+	}
+	return Decision{Refusal: r.Objection, Leg: r.ObjectingLeg}
+}
+
 // hasLostANonce reports whether a leg that is not in doubt has taken one of a request's nonces.
 func (b *Book) hasLostANonce(r *protocol.Request) bool {
 	for i := range r.Txs {

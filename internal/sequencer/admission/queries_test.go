@@ -118,3 +118,14 @@ func TestARefusalSaysIfAFinalBlockHasUsedItsNonceWhileTheNextIsInDoubt(t *testin
 		}
 	}
 }
+
+func TestASavedBundleThatWaitsIsNotRefusedForItsLostTerms(t *testing.T) {
+	w := newWalletRig(t)
+	swap := w.fromBlock(6, nonce(0), spend{chain: quay, from: 2})
+	bind(swap, 0, 1)
+	saved, alone := *swap, *swap
+	saved.Blocks, alone.Txs = nil, swap.Txs[:1]
+	if w.send(swap, &saved, &alone); w.String() != "waits unavailable bundle_required" {
+		t.Errorf("the outcomes are %s", w)
+	}
+}

@@ -37,6 +37,7 @@ func (r *readers) lookUpHashes(ctx context.Context) {
 		var status *struct {
 			Stage   string
 			Receipt json.RawMessage
+			Legs    []string
 		}
 		leg := anyOf(held.Legs...)
 		url := r.walletURL(leg.ChainID)
@@ -50,6 +51,12 @@ func (r *readers) lookUpHashes(ctx context.Context) {
 			r.judge.counts["a transaction's stage: "+status.Stage]++
 			check(found.FromJSON(fastjson.MustParseBytes(status.Receipt).Get("promise")))
 			r.checkIfSigned(status.Receipt, r.now()-q.sent)
+			if status.Stage == "broken" && slices.ContainsFunc(status.Legs, func(fate string) bool { return fate != "missed" }) {
+				r.judge.violate(canBeFound, "promise %d is called broken, and its legs %v", found.Sequence, status.Legs)
+			}
+			if status.Stage == "paid" { // The verdict is the same, and only the legs differ.
+				status.Stage = "broken"
+			}
 			if before := stages[found.Hash()]; before != status.Stage && stageOrder[before] >= stageOrder[status.Stage] {
 				r.judge.violate(canBeFound, "promise %d was %s, and then %s", found.Sequence, before, status.Stage)
 			}
