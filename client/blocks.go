@@ -81,7 +81,7 @@ func (r *clockReading) nameBlocks(n *Network, o Options, isDated bool, chainIDs 
 		}
 		slotMs := n.slotOf(slot.ChainID).Milliseconds()
 		closed := max(0, horizonMs-n.GenesisTime.Add(chain.Offset).UnixMilli()) / slotMs
-		ahead := max(genesis.DefaultBlocksAhead, genesis.DefaultBlocksAhead*n.Slot.Milliseconds()/slotMs)
+		ahead := max(1, genesis.DefaultBlocksAhead*n.Slot.Milliseconds()/slotMs)
 		first := promise.BlockNumber(1)
 		if isDated && slot.Accepting { // A block that had not opened yet would make the request wait.
 			first = max(first, min(slot.OpenBlock, r.openBlockAt(n, slot, r.arrived)))

@@ -34,11 +34,11 @@ func rangesOf(rows [][3]uint64) (ranges []BlockRange) {
 	return ranges
 }
 
-// At the reading, the sequencers' clock shows 700 s, and block 41 of chain 1 closes in 500 ms. Chain 2 has slots of 500 ms.
+// At the reading, the sequencers' clock shows 700 s, and block 41 of chain 1 closes in 500 ms. Chain 2 has slots of 500 ms, and chain 3 of 12 s.
 func TestTheClientNamesTheBlocksThatItsCallerLeavesOut(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		n := network
-		n.Chains = []Chain{{ChainID: 1}, {ChainID: 2, Slot: 500 * time.Millisecond}}
+		n.Chains = []Chain{{ChainID: 1}, {ChainID: 2, Slot: 500 * time.Millisecond}, {ChainID: 3, Slot: 12 * time.Second}}
 		for _, c := range readCases[struct {
 			Name                   string
 			AfterMs, ExpiresAtMs   int64
@@ -48,7 +48,7 @@ func TestTheClientNamesTheBlocksThatItsCallerLeavesOut(t *testing.T) {
 			Blocks, Want           [][3]uint64
 		}](t, "blocks.json") {
 			reading := &clockReading{arrived: time.Now()}
-			for id, open := range []promise.BlockNumber{cmp.Or(c.OpenBlock, 41), 164} {
+			for id, open := range []promise.BlockNumber{cmp.Or(c.OpenBlock, 41), 164, 7} {
 				reading.slots = append(reading.slots, Slot{
 					ChainID: uint64(id + 1), OpenBlock: open, Accepting: !c.HasNoLeader,
 					Time: time.UnixMilli(700_000), ClosedUntil: started.Add(81_500 * time.Millisecond),

@@ -39,6 +39,7 @@ type Client struct {
 	networkFetchedMs atomic.Int64
 	// unresolved holds the requests that have ended in ErrOutcomeUnknown.
 	unresolved requestSet
+	heldNonces heldNonces
 	// refusedBundles holds the bound requests that a Pipeline has signed, and that have ended in an error.
 	refusedBundles requestSet
 	// suggestions holds the suggested gas prices. It is nil when they must be fetched.

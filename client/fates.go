@@ -11,6 +11,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A nonceUse is what at most one transaction can have in a block.
@@ -53,7 +55,7 @@ func (c *Client) blockOf(ctx context.Context, chain string, txHash common.Hash) 
 
 // Fates says of each signed transaction whether it has landed in a final block (LegLanded), can never land because another
 // has used its nonce there (LegReplaced), or neither yet (LegOpen). It says LegPruned if the nonce is used, and the chain
-// no longer knows by which transaction.
+// no longer knows by which transaction. On a chain that has been removed, one that has not landed is LegMissed.
 func (c *Client) Fates(ctx context.Context, txs []*types.Transaction) ([]LegFate, error) {
 	if err := c.refreshNetworkIfStale(ctx); err != nil {
 		return nil, err
@@ -91,11 +93,13 @@ func (w *fateWatch) add(n *Network, txs []*types.Transaction) error {
 // refresh looks the open transactions up. A chain that does not answer leaves only its own open.
 func (w *fateWatch) refresh(ctx context.Context, c *Client) error {
 	failures := map[string]error{} // by chain
+	isAsked := map[nonceUse]bool{}
 	var last error
 	for i, use := range w.uses {
-		if w.fates[i] != LegOpen || slices.Index(w.uses, use) < i || failures[use.chain] != nil {
+		if w.fates[i] != LegOpen || isAsked[use] || failures[use.chain] != nil {
 			continue
 		}
+		isAsked[use] = true
 		if failures[use.chain] = w.refreshNonce(ctx, c, use); failures[use.chain] != nil {
 			last = failures[use.chain]
 		}
@@ -106,7 +110,9 @@ func (w *fateWatch) refresh(ctx context.Context, c *Client) error {
 // refreshNonce settles all the transactions with one nonce, or none.
 func (w *fateWatch) refreshNonce(ctx context.Context, c *Client, use nonceUse) error {
 	asked := time.Now()
-	if isSpent, err := c.isSpent(ctx, use); err != nil {
+	if isSpent, err := c.isSpent(ctx, use); err != nil && c.isRemoved(ctx, use.chain) {
+		return w.refreshByRecord(ctx, c, use)
+	} else if err != nil {
 		return err
 	} else if !isSpent {
 		if w.freeAt == nil {
@@ -147,4 +153,42 @@ func (w *fateWatch) refreshNonce(ctx context.Context, c *Client, use nonceUse) e
 		}
 	}
 	return nil
+}
+
+// isRemoved reports whether the chain with that name has been removed. It may fetch the network.
+func (c *Client) isRemoved(ctx context.Context, chain string) bool {
+	_ = c.refreshNetworkIfStale(ctx) // An old copy must do otherwise.
+	return slices.ContainsFunc(c.Network().RemovedChains, func(removed Chain) bool { return removed.Name == chain })
+}
+
+// refreshByRecord is refreshNonce for a removed chain, which has no node. A transaction lands only under a promise.
+func (w *fateWatch) refreshByRecord(ctx context.Context, c *Client, use nonceUse) error {
+	fates := slices.Clone(w.fates)
+	for i, tx := range w.txs {
+		if w.uses[i] != use {
+			continue
+		}
+		status, err := c.TransactionStatus(ctx, tx.Hash())
+		if fates[i] = status.fateOf(tx.Hash()); isForgotten(err) {
+			fates[i] = LegPruned
+		} else if err != nil {
+			return err
+		}
+	}
+	w.fates = fates
+	return nil
+}
+
+// fateOf returns what the status of a transaction's newest promise, which may be nil, says of that transaction.
+func (s *TransactionStatus) fateOf(txHash common.Hash) LegFate {
+	if s == nil {
+		return LegMissed
+	}
+	if s.Stage == StageIncluded || s.Stage == StageFinal {
+		return LegLanded
+	}
+	if leg := slices.IndexFunc(s.Promise.Legs, func(leg promise.Leg) bool { return leg.TxHash == txHash }); leg < len(s.Legs) {
+		return s.Legs[leg]
+	}
+	return LegOpen
 }

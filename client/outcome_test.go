@@ -81,6 +81,8 @@ func (n *tinyNetwork) promise(p jsonrpc.Params) (any, error) {
 	n.asked = append(n.asked, sent.Txs...)
 	if nonce := sent.Txs[0].Nonce(); nonce == uint64(len(n.landed)) {
 		n.landed = append(n.landed, sent.Txs...)
+	} else if nonce > uint64(len(n.landed)) {
+		return nil, refusal.NonceTooHigh
 	} else if n.landed[nonce].Hash() != sent.Txs[0].Hash() {
 		return nil, refusal.NonceTooLow
 	}

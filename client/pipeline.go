@@ -29,6 +29,8 @@ const (
 	maxBatchBytes = 2 << 20
 	// maxDataBytes is the size of the largest transaction that a gateway accepts, so no call can have more data.
 	maxDataBytes = 128 << 10
+	// maxSigning is how long a signed request, whose blocks are running out, waits for a slow OnSigned of the others in its batch.
+	maxSigning = time.Second
 )
 
 // A Call is a transaction that still lacks its nonce and signature.
@@ -64,8 +66,9 @@ type Call struct {
 // and the caller must send them again. After any failure, the Pipeline continues from the nonce that the network
 // expects.
 //
-// A request that ends in ErrOutcomeUnknown may still be included, so do not Send its calls again: see Future.Txs. Every
-// Send makes transactions of its own, so an equal call is another payment, even if it gets the same nonce.
+// A request that ends in ErrOutcomeUnknown may still be included, so do not Send its calls again: see Future.Txs. Later
+// requests on its chains wait until it has a promise or has expired, so that none lands before it. Every Send makes transactions of
+// its own, so an equal call is another payment, even if it gets the same nonce.
 type Pipeline struct {
 	client  *Client
 	ctx     context.Context
@@ -104,6 +107,8 @@ type Future struct {
 	sender common.Address
 	// tag, if it is set, replaces the random choice of the fees.
 	tag *uint64
+	// defersDelivery makes the request ask for its receipt at the commit, although its options say Delivered.
+	defersDelivery bool
 }
 
 // Wait waits for the request to end, and returns its receipt, which has been checked as by Client.Promise.
@@ -130,7 +135,7 @@ func (f *Future) Options() Options {
 // legs of a bundle are bound to each other and to the options, unless Options.Binding says otherwise.
 func (p *Pipeline) Send(options Options, calls ...Call) *Future {
 	future := &Future{request: Request{Options: options.clone()}, called: time.Now(), done: make(chan struct{})}
-	future.sender = p.address
+	future.sender, future.defersDelivery = p.address, options.WaitFor == Delivered
 	future.calls, future.err = cloneCalls(calls)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -155,13 +160,13 @@ func cloneCalls(calls []Call) (clones []Call, err error) {
 	if len(calls) == 0 {
 		return nil, fmt.Errorf("%w: a request needs a call", ErrMalformed)
 	}
-	isNegative := func(amount *big.Int) bool { return amount != nil && amount.Sign() < 0 }
+	isNoAmount := func(amount *big.Int) bool { return amount != nil && (amount.Sign() < 0 || amount.BitLen() > 256) }
 	for _, call := range calls {
 		if len(calls) > promise.MaxLegs || len(call.Data) > maxDataBytes {
 			return nil, fmt.Errorf("%w: send at most %d calls, each within 128 KiB", ErrTooLarge, promise.MaxLegs)
 		}
-		if isNegative(call.Value) || isNegative(call.Tip) {
-			return nil, fmt.Errorf("%w: a value or a tip is negative", ErrMalformed)
+		if isNoAmount(call.Value) || isNoAmount(call.Tip) {
+			return nil, fmt.Errorf("%w: a value or a tip is negative, or has over 256 bits", ErrMalformed)
 		}
 		call.Value, call.Tip, call.Data = cloneAmount(call.Value), cloneAmount(call.Tip), bytes.Clone(call.Data)
 		clones = append(clones, call)
@@ -202,6 +207,7 @@ func (p *Pipeline) dispatch() {
 // send signs a batch's requests, and gets the outcome of each.
 func (p *Pipeline) send(b *batch) {
 	var signed []*Future
+	var firstSigned time.Time
 	// If no gateway tells a nonce, the rest of the batch fails with the same error, and does not wait again.
 	var outage error
 	calls := make([][]Call, len(b.requests))
@@ -219,6 +225,12 @@ func (p *Pipeline) send(b *batch) {
 		} else if isTransient(future.err) {
 			outage = future.err
 		}
+		if len(signed) == 1 && signed[0] == future {
+			firstSigned = time.Now()
+		} else if len(signed) > 1 && time.Since(firstSigned) > maxSigning {
+			p.promiseWithRepricing(signed)
+			signed = nil
+		}
 	}
 	p.promiseWithRepricing(signed)
 }
@@ -227,12 +239,18 @@ func (p *Pipeline) send(b *batch) {
 func (p *Pipeline) finish(b *batch) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	var undelivered []*Future
 	for _, future := range b.requests {
 		if future.err != nil {
 			clear(b.nonces)
 		}
-		close(future.done)
+		if future.err == nil && future.defersDelivery {
+			undelivered = append(undelivered, future)
+		} else {
+			close(future.done)
+		}
 	}
+	p.awaitDeliveries(undelivered)
 	maps.Copy(p.nonces, b.nonces)
 	p.busy = slices.DeleteFunc(p.busy, func(chain string) bool { return slices.Contains(b.chains, chain) })
 }

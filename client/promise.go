@@ -77,7 +77,11 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 		}
 		var param any
 		if f.err == nil {
-			param, f.err = promiseParam(f.request.Txs, f.copies.sent)
+			sent := *f.copies.sent
+			if f.defersDelivery {
+				sent.WaitFor, sent.Result = "", false
+			}
+			param, f.err = promiseParam(f.request.Txs, &sent)
 		}
 		if f.err == nil {
 			calls = append(calls, &rpcCall{
@@ -108,7 +112,11 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 		}
 		switch {
 		case errors.Is(f.err, ErrOutcomeUnknown):
-			c.unresolved.add(f.request.id(), f.copies)
+			if c.unresolved.add(f.request.id(), f.copies); f.calls != nil {
+				c.holdNonces(f)
+			}
+		case errors.Is(f.err, ErrNonceTooLow) && calls[i].mayHaveRun: // A final block has shown that.
+			c.unresolved.remove(f.request.id())
 		case isOver(f.err):
 			c.unresolved.remove(f.request.id())
 			c.clock.Store(nil) // The cut-off may have moved, or this machine may have slept.

@@ -8,6 +8,10 @@ import (
 	"encoding/json"
 	"errors"
 	"math/big"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -16,6 +20,8 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/testing/memnet"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -146,5 +152,33 @@ func TestEachCancellationSignsATransactionOfItsOwn(t *testing.T) {
 		if len(tags) < 10 {
 			t.Errorf("20 calls have signed %d transactions", len(tags))
 		}
+	}
+}
+
+func TestTheFatesOnARemovedChainComeFromTheRecord(t *testing.T) {
+	var signed []*types.Transaction
+	for _, id := range []*big.Int{common.Big2, common.Big1} {
+		signed = append(signed, types.MustSignNewTx(key, types.LatestSignerForChainID(id), &types.DynamicFeeTx{ChainID: id, To: &common.Address{1}}))
+	}
+	promised := promise.Promise{Legs: []promise.Leg{{ChainID: 2, TxHash: signed[0].Hash()}}}
+	inRecord := object{"promise": json.RawMessage(promised.AppendJSON(nil))}
+	for want, status := range map[LegFate]any{
+		LegLanded: object{"stage": "final", "paid": "0x0", "receipt": inRecord},
+		LegMissed: object{"stage": "broken", "paid": "0x1", "receipt": inRecord, "legs": []LegFate{LegMissed}},
+		LegPruned: refusal.Pruned,
+	} {
+		inBubble(t, func(t *testing.T) {
+			n := new(tinyNetwork)
+			live, _ := url.Parse(n.serve(t, jsonrpc.Methods{"keelhaul_getTransactionStatus": scripted(status)}))
+			mux := http.NewServeMux()
+			mux.Handle("/chain/gone", handlerOf(jsonrpc.Methods{"eth_getTransactionCount": scripted(refusal.UnknownChain)}))
+			mux.Handle("/", &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(live) }, Transport: rpcclient.HTTPClient.Transport})
+			c, described := clientOf(memnet.NewServer(t, mux).URL), network
+			described.Chains, described.RemovedChains = network.Chains[:1], []Chain{{Name: "gone", ChainID: 2}}
+			c.network.Store(&described)
+			if got, err := c.Cancel(t.Context(), key, signed, 0); !slices.Equal(got.Originals, []LegFate{want, LegReplaced}) {
+				t.Errorf("got %+v, %v, and not %s", got, err, want)
+			}
+		})
 	}
 }

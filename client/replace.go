@@ -37,7 +37,7 @@ const (
 	ReplacementWon Winner = "replacement"
 	// OriginalWon means that the originals have landed, and that the new transactions never can.
 	OriginalWon Winner = "original"
-	// OtherWon means that neither can land, because the key has signed yet other transactions with those nonces.
+	// OtherWon means that neither can land, because the key has signed yet other transactions with those nonces, or the chain is removed.
 	OtherWon Winner = "other"
 	// MixedWinners means that the nonces have gone different ways, as after a bundle of which one leg has missed.
 	MixedWinners Winner = "mixed"
@@ -77,7 +77,7 @@ func (c *Client) Cancel(ctx context.Context, key *ecdsa.PrivateKey, originals []
 // final blocks have used those nonces. At most one transaction lands for each nonce, whatever fails. There is one call
 // for each nonce, in their order and on the same chain; without any, Replace is Renew. The originals may include other
 // senders' legs, and several versions with one nonce, of which the original comes first. A later version that does what
-// the call does instead counts as a new transaction. A call without a Tip outbids them all by a wei if its MaxGasPrice
+// the call does counts as a new transaction. A call without a Tip outbids them all by a wei if its MaxGasPrice
 // allows, which takes it past an original that waits on the same connection.
 //
 // A promise cannot be withdrawn, so originals that have one win unless it breaks. The error is nil only if the Winner is
@@ -194,6 +194,12 @@ func (r *replacer) run(ctx context.Context, options Options) (*Replacement, erro
 			return r.outcome(failure)
 		}
 	}
+	if slices.ContainsFunc(r.nonces, func(use nonceUse) bool { return c.isRemoved(ctx, use.chain) }) {
+		// Nothing can be signed for such a chain, and its nonces are decided.
+		if failure = r.watch.refresh(ctx, c); r.winner() != NoWinnerYet {
+			return r.outcome(failure)
+		}
+	}
 	for isHopeless := false; ; rpcclient.Sleep(ctx, replacePause) {
 		if r.receipt == nil {
 			request, failure = r.send(request, options)
@@ -241,6 +247,7 @@ func (r *replacer) send(earlier *Future, options Options) (*Future, error) {
 		if r.winnerOf(use) != NoWinnerYet && r.mayBePartial {
 			continue
 		}
+		r.calls[i].Gas = p.client.gasOfReplacement(p.ctx, p.address, r.calls[i])
 		d, err := p.client.draft(p.ctx, r.calls[i])
 		if err != nil {
 			return earlier, err
@@ -281,7 +288,7 @@ func (r *replacer) send(earlier *Future, options Options) (*Future, error) {
 func (r *replacer) winnerOf(use nonceUse) Winner {
 	for i, fate := range r.watch.fates {
 		switch {
-		case r.watch.uses[i] != use, fate == LegReplaced:
+		case r.watch.uses[i] != use, fate == LegReplaced, fate == LegMissed:
 		case fate == LegOpen:
 			return NoWinnerYet
 		case fate == LegPruned:
@@ -296,7 +303,7 @@ func (r *replacer) winnerOf(use nonceUse) Winner {
 }
 
 // winnerIfLanded returns the winner of the nonce that a given transaction has used. The first one with that nonce is the
-// original. A later one that does something else comes from an earlier call, which may have asked for the same as this one.
+// original. A later one that does what this call does comes from an earlier call like it.
 func (r *replacer) winnerIfLanded(i int) Winner {
 	tx, use := r.watch.txs[i], r.watch.uses[i]
 	does := func(to *common.Address, value *big.Int, data []byte) bool {
@@ -305,10 +312,10 @@ func (r *replacer) winnerIfLanded(i int) Winner {
 	}
 	first, call := r.watch.txs[slices.Index(r.watch.uses, use)], r.calls[slices.Index(r.nonces, use)]
 	switch {
+	case tx.Hash() != first.Hash() && does(&call.To, call.Value, call.Data):
+		return ReplacementWon
 	case does(first.To(), first.Value(), first.Data()):
 		return OriginalWon
-	case does(&call.To, call.Value, call.Data):
-		return ReplacementWon
 	}
 	return OtherWon
 }
@@ -371,6 +378,8 @@ func (r *replacer) outcome(failure error) (*Replacement, error) {
 		return result, fmt.Errorf("%w: %w", ErrOutcomeUnknown, errMayBePruned)
 	case slices.Contains(result.Fates, LegLanded):
 		return result, fmt.Errorf("%w: of the new transactions, each is %v; do not repeat those that have landed", ErrAlreadyIncluded, result.Fates)
+	case slices.Contains(result.Originals, LegMissed):
+		return result, fmt.Errorf("%w: a chain has been removed, and no original has landed", ErrUnknownChain)
 	}
 	return result, fmt.Errorf("%w: other transactions of the key have used the nonces", ErrNonceTooLow)
 }

@@ -19,8 +19,8 @@ import (
 type ResultsFilter struct {
 	// ChainID is that of an EVM chain.
 	ChainID uint64
-	// From is the Next of an earlier update. FromBlock begins with the first leg of a block instead. Without either, the stream has every
-	// leg that is promised after its first update.
+	// From is the Next of an earlier update. FromBlock begins with the first leg of a block instead, and is 1 for all of them. If both are
+	// zero, the stream has every leg that is promised after its first update.
 	From      string
 	FromBlock promise.BlockNumber
 	// Addresses, unless it is empty, selects the legs whose sender or recipient, or one of whose logs, has one of at most 100 addresses.

@@ -3,15 +3,20 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
+	"net"
+	"net/http"
+	"net/http/httptrace"
 	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -71,6 +76,51 @@ func TestAStreamOfResultsResumesAtItsLastCursor(t *testing.T) {
 		}
 		if !slices.Equal(got, want) {
 			t.Errorf("the stream gave %q, and not %q", got, want)
+		}
+	})
+}
+
+// A slowWriter passes on 40 kB a second.
+type slowWriter struct{ net.Conn }
+
+func (w slowWriter) Write(p []byte) (written int, err error) {
+	for piece := range slices.Chunk(p, 1000) {
+		time.Sleep(25 * time.Millisecond)
+		if _, err := w.Conn.Write(piece); err != nil {
+			return written, err
+		}
+		written += len(piece)
+	}
+	return written, nil
+}
+
+type slowListener struct{ net.Listener }
+
+func (l slowListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return slowWriter{conn}, err
+}
+
+// Guarantees: G60.
+func TestAStreamOfResultsGetsALargePageOverASlowAndDistantLink(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		roundTrip := func() { time.Sleep(attemptTimeout * 11 / 20) }
+		page := append([]byte(`{"next":"0x01"}`), bytes.Repeat([]byte(" "), jsonrpc.StreamBytes)...)
+		rpc := handlerOf(jsonrpc.Methods{"keelhaul_subscribe": scripted(&jsonrpc.Stream{First: []json.RawMessage{page}, Next: idleAt("0x2").Next})})
+		server := memnet.NewUnstartedServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			roundTrip()
+			rpc.ServeHTTP(w, r)
+		}))
+		server.Listener = slowListener{server.Listener}
+		server.Start()
+		ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+		defer cancel()
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ConnectStart: func(_, _ string) { roundTrip() }})
+		for update, err := range clientOf(server.URL).WatchResults(ctx, ResultsFilter{ChainID: 1}) {
+			if err != nil || update.Next != "0x01" {
+				t.Errorf("got %+v, %v", update, err)
+			}
+			break
 		}
 	})
 }

@@ -61,7 +61,7 @@ func (p *Pipeline) learnNonces(calls []Call, nonces map[string]uint64) error {
 	var questions errgroup.Group
 	for i, chain := range chains {
 		questions.Go(func() (err error) {
-			answers[i], err = p.client.senderNonce(p.ctx, chain, p.address)
+			answers[i], err = p.client.freeNonce(p.ctx, chain, p.address)
 			return err
 		})
 	}

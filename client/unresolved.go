@@ -13,7 +13,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
-	"github.com/keelhaul/keelhaul/promise"
 )
 
 // This file holds what a Client does about requests whose outcome it has not learned.
@@ -166,12 +165,7 @@ func (c *Client) unlessIncluded(ctx context.Context, txs []*types.Transaction, d
 		return doubt
 	}
 	for i, tx := range txs {
-		status, err := c.TransactionStatus(ctx, tx.Hash())
-		if err != nil || status == nil {
-			continue
-		}
-		leg := slices.IndexFunc(status.Promise.Legs, func(leg promise.Leg) bool { return leg.TxHash == tx.Hash() })
-		if status.Stage == StageIncluded || status.Stage == StageFinal || leg < len(status.Legs) && status.Legs[leg] == LegLanded {
+		if status, err := c.TransactionStatus(ctx, tx.Hash()); err == nil && status.fateOf(tx.Hash()) == LegLanded {
 			return fmt.Errorf("%w: transaction %d of the request, %s, is in a block; do not repeat that transaction, and look "+
 				"up any others, which may have missed their blocks", ErrAlreadyIncluded, i, tx.Hash())
 		}

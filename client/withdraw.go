@@ -145,7 +145,7 @@ func (c *Client) Withdraw(ctx context.Context, key *ecdsa.PrivateKey, options Wi
 	w.Nonce = *cmp.Or(options.Nonce, new(uint64))
 	if err == nil && options.Nonce == nil {
 		if _, err = c.Chain(ctx, w.Chain); err == nil {
-			w.Nonce, err = c.senderNonce(ctx, w.Chain, w.Account)
+			w.Nonce, err = c.freeNonce(ctx, w.Chain, w.Account)
 		}
 	}
 	attempt := withdrawalAttempt{client: c, key: key, call: w.call(), isRepeat: options.Nonce != nil}

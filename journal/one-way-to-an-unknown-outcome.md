@@ -32,5 +32,8 @@ call that is unknown. If it is really the repeat of a later one, the two answers
 
 ## What is left
 
+A repeat from another process that drops the printed `--tag` takes an equal payout or withdrawal for its own. Nothing in such a call tells
+the two apart. To refuse it whenever the record's has a tag would deny each rightful repeat of release 6, whose withdrawals print only a nonce.
+
 A replacement's transactions are unbound, so no refusal rules them out. A later `cancel` or `replace` of the same client therefore stays unknown
 for a minute, which outlasts their blocks. After that it gives its own refusal, still with the winner `open`.

@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain/moving"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
+	"github.com/keelhaul/keelhaul/internal/ops/operatorkey"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
@@ -381,7 +382,7 @@ func (s *settlementClient) chain(name string) *genesis.Chain {
 func (s *settlementClient) changeChains(ctx context.Context, kind record.OperatorTxKind, terms *record.ChainTerms) error {
 	tx := &record.OperatorTx{Kind: kind, Chain: terms}
 	err := s.sendNext(ctx, tx)
-	if err != nil && !jsonrpc.Inconclusive(err) {
+	if err != nil && (!jsonrpc.Inconclusive(err) || operatorkey.IsUnsigned(err)) {
 		return err
 	}
 	if err == nil {

@@ -90,8 +90,8 @@ func printReverts(ctx context.Context, gateways *client.Client, p *promise.Promi
 }
 
 type sequencedCmd struct {
-	Chain string `placeholder:"NAME" help:"Print only the promises that have a leg on this chain."`
-	From  uint64 `placeholder:"N" help:"Begin with this sequence number, which may be a minute old (default: the next)."`
+	Chain string  `placeholder:"NAME" help:"Print only the promises that have a leg on this chain."`
+	From  *uint64 `placeholder:"N" help:"Begin with this sequence number, which may be a minute old (default: the next)."`
 	nodeFlags
 }
 
@@ -100,7 +100,7 @@ func (c *sequencedCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	filter := client.SequencedFilter{From: promise.Sequence(c.From)}
+	filter := client.SequencedFilter{From: promise.Sequence(startAt(c.From))}
 	if c.Chain != "" {
 		chain, err := gateways.Chain(ctx, c.Chain)
 		if err != nil {

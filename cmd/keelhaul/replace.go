@@ -43,7 +43,7 @@ type replaceTxsCmd struct {
 	To    *checkedAddress `placeholder:"ADDRESS" help:"The recipient of each new leg (default: the original's)."`
 	Value *etherAmount    `placeholder:"ETHER" help:"The amount of ether that each new leg sends (default: the original's)."`
 	Data  *hexData        `placeholder:"HEX" help:"Each new leg's call data (default: the original's)."`
-	Gas   uint64          `placeholder:"G" help:"Each new leg's gas limit (default: the original's, or with --data the lowest that is valid)."`
+	Gas   uint64          `placeholder:"G" help:"Each new leg's gas limit (default: the original's, or for a payment with --to an estimate, or with --data the lowest that is valid)."`
 	Tip   gweiAmount      `placeholder:"GWEI" help:"Pay exactly this on top of the base fee (default: what the network asks, and more than the original)."`
 	Alone bool            `help:"Send the key's legs even if they are only a part of their bundle, such as one side of a swap. --to implies this."`
 	limitFlags
@@ -90,7 +90,7 @@ func (c *replaceTxsCmd) change(call *client.Call) {
 	if c.Data != nil {
 		call.Data = c.Data.Bytes
 	}
-	if c.Data != nil || c.Gas > 0 {
+	if c.Data != nil || c.Gas > 0 || c.To != nil && len(call.Data) == 0 {
 		call.Gas = c.Gas
 	}
 	if c.Tip.wei > 0 {
@@ -102,7 +102,7 @@ func (c *replaceTxsCmd) change(call *client.Call) {
 var winnerTexts = map[client.Winner]string{
 	client.ReplacementWon: "The new transactions have landed, and the key's originals never can.",
 	client.OriginalWon:    "The originals have landed, and the new transactions never can.",
-	client.OtherWon:       "Other transactions of the key have used the nonces.",
+	client.OtherWon:       "Other transactions of the key have used the nonces, or their chain has been removed.",
 	client.MixedWinners:   "The nonces have gone different ways.",
 	client.WinnerPruned:   "The nonces are used, and the chains no longer know by which transactions.",
 	client.NoWinnerYet:    "It is not decided yet.",

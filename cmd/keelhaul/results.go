@@ -55,7 +55,7 @@ func describeResult(r *client.Result) string {
 type resultsCmd struct {
 	Chain     string           `arg:"" help:"The name of an EVM chain."`
 	From      string           `xor:"from" placeholder:"CURSOR" help:"Go on after the line that has this as its next."`
-	FromBlock uint64           `xor:"from" placeholder:"N" help:"Begin with the first leg of this block (default: the next leg)."`
+	FromBlock *uint64          `xor:"from" placeholder:"N" help:"Begin with the first leg of this block (default: the next leg)."`
 	Address   []checkedAddress `placeholder:"ADDRESS" help:"Print only the legs whose sender or recipient, or one of whose logs, has this address."`
 	nodeFlags
 }
@@ -69,11 +69,20 @@ func (c *resultsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	filter := client.ResultsFilter{ChainID: chain.ChainID, From: c.From, FromBlock: promise.BlockNumber(c.FromBlock)}
+	filter := client.ResultsFilter{ChainID: chain.ChainID, From: c.From, FromBlock: promise.BlockNumber(startAt(c.FromBlock))}
 	for _, address := range c.Address {
 		filter.Addresses = append(filter.Addresses, common.Address(address))
 	}
 	return printStream(ctx, gateways.WatchResults(ctx, filter), encodeUpdate)
+}
+
+// startAt returns the position with which a filter starts at a flag's, or 0 for the present if the flag is not given. Positions count
+// from 1, so a flag of 0 asks for the first.
+func startAt(flag *uint64) uint64 {
+	if flag == nil {
+		return 0
+	}
+	return max(*flag, 1)
 }
 
 // encodeUpdate returns an update in the form of its notification, with those fields of a result that the client keeps.

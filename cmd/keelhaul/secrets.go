@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"io"
 	"regexp"
 
@@ -16,6 +17,9 @@ type withoutURLSecrets struct{ io.Writer }
 
 func (w withoutURLSecrets) Write(text []byte) (int, error) {
 	_, err := w.Writer.Write(urlWithSecret.ReplaceAllFunc(text, func(address []byte) []byte {
+		if bytes.HasPrefix(address, []byte("http://[USER:PASSWORD@]HOST[:PORT]")) { // That is advice.
+			return address
+		}
 		if _, err := rpcclient.ParseURL(string(address)); err != nil {
 			return []byte("(a URL)")
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -20,15 +21,15 @@ type reportSplitCmd struct {
 }
 
 func (c *reportSplitCmd) Run(ctx context.Context) error {
-	if c.ExpiresIn != nil || c.MaxBlocksAhead != nil {
-		return errors.New("a bundle's terms are absolute; give --expires-at and --block")
+	if c.ExpiresIn != nil {
+		return errors.New("a bundle's terms are absolute; give --expires-at in place of --expires-in")
 	}
 	gateways, err := c.dial(ctx)
 	if err != nil {
 		return err
 	}
-	request := client.Request{Txs: c.Tx.list()}
-	if request.Options, err = c.options(ctx, gateways, time.Now(), c.Tx.chainIDs()); err != nil {
+	request, err := c.request(ctx, gateways)
+	if err != nil {
 		return err
 	}
 	bundle, err := request.Bundle()
@@ -56,6 +57,23 @@ func (c *reportSplitCmd) Run(ctx context.Context) error {
 		return nil
 	}
 	return errors.Join(refusals...)
+}
+
+// request returns the request that the flags describe. Its blocks have spelled out what --max-blocks-ahead meant when it was sent.
+func (c *reportSplitCmd) request(ctx context.Context, gateways *client.Client) (request client.Request, err error) {
+	terms := c.limitFlags
+	terms.MaxBlocksAhead = nil
+	request.Txs = c.Tx.list()
+	if request.Options, err = terms.options(ctx, gateways, time.Now(), c.Tx.chainIDs()); err != nil {
+		return request, err
+	}
+	lacksLastBlock := func(id uint64) bool {
+		return !slices.ContainsFunc(request.Blocks, func(r client.BlockRange) bool { return r.ChainID == id && r.Max > 0 })
+	}
+	if c.MaxBlocksAhead != nil && slices.ContainsFunc(c.Tx.chainIDs(), lacksLastBlock) {
+		return request, errors.New("a bundle's terms are absolute; beside --max-blocks-ahead, give each chain's --block, as send has printed them")
+	}
+	return request, nil
 }
 
 // legWithNonceOf returns the leg whose nonce a transaction has taken, or nil.

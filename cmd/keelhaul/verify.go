@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,6 +28,10 @@ type verifyCmd struct {
 	JSON        bool           `help:"Print the result as JSON: {valid, promiseHash, signer, asOfBlock, needsNewerNetwork} or {valid, error}."`
 	nodeFlags
 }
+
+// errNeedsNewerNetwork has the exit code of an unknown outcome, since the receipt may well bind.
+var errNeedsNewerNetwork = promisedError{errors.New("the saved network is too old to tell whether the receipt binds, since its key may " +
+	"have been retired since; check it against a newer one")}
 
 func (c *verifyCmd) Run(ctx context.Context) error {
 	if len(c.Tx) == 0 && c.Salt != (common.Hash{}) {
@@ -59,24 +64,28 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 	signer, _ := domain.Signer(receipt.Batch, receipt.Signature) // The signature was verified above.
 	validity, _ := network.VerifyAsOf(receipt)                   // A gateway's check may have accepted it by a newer list.
 	validity.NeedsNewerNetwork = validity.NeedsNewerNetwork && c.Network != ""
+	var doubt error
+	if validity.NeedsNewerNetwork {
+		doubt = errNeedsNewerNetwork
+	}
 	if c.JSON {
 		result := map[string]any{
 			"valid": true, "promiseHash": receipt.Promise.Hash(), "signer": signer,
 			"asOfBlock": validity.AsOfBlock, "needsNewerNetwork": validity.NeedsNewerNetwork,
 		}
-		return json.NewEncoder(os.Stdout).Encode(result)
+		return cmp.Or(json.NewEncoder(os.Stdout).Encode(result), doubt)
 	}
-	fmt.Printf("The receipt is valid: %s signed promise %d.\n", signer, receipt.Promise.Sequence)
+	if doubt == nil {
+		fmt.Print("The receipt is valid: ")
+	}
+	fmt.Printf("%s signed promise %d.\n", signer, receipt.Promise.Sequence)
 	fmt.Printf("That is by the signers of settlement block %d.\n", validity.AsOfBlock)
-	if validity.NeedsNewerNetwork {
-		fmt.Println("If its key has been retired since, it may bind nobody. To be sure, check it against a newer network.")
-	}
 	describe(network, receipt)
 	if predecessor != nil {
 		fmt.Printf("It is a predecessor's, so only its places count, and not its deadline. Unless it has a verdict, "+
 			"claim it by settlement block %d.\n", network.OldClaimsUntil)
 	}
-	return nil
+	return doubt
 }
 
 // verify reads the receipt and checks that it binds. With --tx, it also checks the receipt against the request.

@@ -6,7 +6,10 @@ import solc from 'solc'
 const require = createRequire(import.meta.url)
 
 /** Returns the contracts in these files, by name. A path is absolute, or relative to this file. */
-export function compile(...paths) {
+export const compile = (...paths) => compileWith(solc, ...paths)
+
+/** Is `compile` with another version of the compiler. */
+export function compileWith(compiler, ...paths) {
   const read = (path) => readFileSync(require.resolve(path), 'utf8')
   const input = {
     language: 'Solidity',
@@ -17,7 +20,7 @@ export function compile(...paths) {
       outputSelection: { '*': { '*': ['abi', 'evm.bytecode.object'] } },
     },
   }
-  const output = JSON.parse(solc.compile(JSON.stringify(input), { import: (path) => ({ contents: read(path) }) }))
+  const output = JSON.parse(compiler.compile(JSON.stringify(input), { import: (path) => ({ contents: read(path) }) }))
   const ours = (output.errors ?? []).filter(
     (e) => e.severity === 'error' || !e.sourceLocation?.file.startsWith('@openzeppelin'),
   )

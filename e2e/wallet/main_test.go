@@ -59,7 +59,7 @@ func TestUsers(t *testing.T) {
 			"bound":     boundBundles,
 			"mutants":   mutatedReceipts,
 			"sdk":       node("--test", "sdk/dist/test/live.test.js"),
-			"contracts": node("--test", "contracts/test/bridge.test.js"),
+			"contracts": node("--test", "contracts/test/bridge.test.js", "contracts/test/oldest.test.js"),
 			"openrpc":   node("e2e/wallet/openrpc.js"),
 			"example": func(t *testing.T, _ *harness.Network) {
 				out := run(t, example, network.Gateway(1))

@@ -188,6 +188,21 @@ func (r *Reads) HaveCode(addresses []common.Address) (bool, error) {
 	return false, nil
 }
 
+// HaveNonces implements engineapi.MethodHaveNonces.
+func (r *Reads) HaveNonces(addresses []common.Address) ([]bool, error) {
+	pending, err := r.engine.pendingState()
+	haveNonces := make([]bool, len(addresses))
+	for i := 0; i < len(addresses) && err == nil; i++ {
+		var a account
+		a, err = pending.account(addresses[i])
+		haveNonces[i] = a.nonce > 0
+	}
+	if err != nil {
+		return nil, notReadyError{err}
+	}
+	return haveNonces, nil
+}
+
 // isPrecompile reports whether a call of an address runs code, although its account has none.
 func (v view) isPrecompile(address common.Address) bool {
 	return slices.Contains(vm.ActivePrecompiles(v.chain.Config().Rules(v.header().Number, true, v.header().Time)), address)

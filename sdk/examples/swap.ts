@@ -1,7 +1,7 @@
 // A swap with a leg on each of two chains, beside a rival who trades against it. It deploys Uniswap v2 on both, and counts how often only
 // one leg fills, without and with mustSucceed.
 //
-//     keelhaul up --dir run --evm quay,tallis
+//     keelhaul up --dir run/evm --evm quay,tallis
 //     npm run build --workspace sdk && node sdk/dist/examples/swap.js [GATEWAY] [ROUNDS]
 import { createRequire } from 'node:module'
 import { setTimeout as sleep } from 'node:timers/promises'

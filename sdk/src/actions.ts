@@ -11,9 +11,9 @@ import type { Network, Slot } from './network.js'
 import { UnknownCalls } from './outcome.js'
 import { Turns } from './pacing.js'
 import { Payer, type Payout, type PayoutOptions, type Payouts } from './payout.js'
-import { Pipeline } from './pipeline.js'
+import { cloneCalls, Pipeline } from './pipeline.js'
 import { prepareQuote, type Quote } from './quote.js'
-import type { Call, SendOptions } from './sign.js'
+import { type Call, cloneSendOptions, type SendOptions } from './sign.js'
 import { reportSplit, type Split } from './split.js'
 import type { Receipt } from './receipt.js'
 import { SettlementRecord } from './record.js'
@@ -92,7 +92,7 @@ export type KeelhaulActions = {
    * A request that is refused as `underpriced` is signed again at a higher price, up to the `maxGasPrice` of its calls.
    * When a request is finally refused, the requests right behind it on its chains end in `nonce_too_high`, and later
    * requests continue from the nonce that the network expects. After `outcome_unknown`, do not send the calls again:
-   * pass the error's `txs` to `promise`.
+   * pass the error's `txs` to `promise`. Later requests on its chains wait until it has a promise or has expired.
    *
    * The arguments are copied. While no `send` of an account is open, the account may also use `sendTransaction`.
    */
@@ -248,9 +248,11 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
         async ({ txs, account, maxGasPrice, signal }) => (await replacer(txs, account)).cancel(maxGasPrice, signal),
         ['txs', 'account', 'maxGasPrice', 'signal'],
       ),
-      replace: withReason(async ({ txs, account, calls, signal, ...options }) =>
-        (await replacer(txs, account)).replace(calls, options, signal),
-      ),
+      replace: withReason(async ({ txs, account, calls: given, signal, ...rest }) => {
+        const calls = given && cloneCalls(given)
+        const { options, onSigned } = cloneSendOptions(rest, [])
+        return (await replacer(txs, account)).replace(calls, { ...options, onSigned, bind: rest.bind }, signal)
+      }),
       getFates: withReason(async ({ txs }) => {
         const watch = await watchOf(services, txs)
         await readHistory(() => watch.refresh())

@@ -35,7 +35,7 @@ export function nameBlocks(network: Network, reading: Reading, options: Options,
     const horizonMs = [slot.closedUntilMs + untilEndMs, lastNamedMs(network, options.blocks), min(expiryMs, maxHorizonMs)].reduce(max)
     const slotMs = slotMsOf(network, chain)
     const closed = max(0n, horizonMs - network.genesisTimeMs - chain.offsetMs) / slotMs
-    const ahead = max(blocksAhead({}), (blocksAhead({}) * network.slotMs) / slotMs)
+    const ahead = max(1n, (blocksAhead({}) * network.slotMs) / slotMs)
     // A block that had not opened yet would make the request wait.
     const first = naming.isDated && slot.accepting ? max(1n, min(slot.openBlock, openBlockAt(network, slot, 0n))) : 1n
     const i = blocks.findIndex((range) => BigInt(range.chainId) === chainId)

@@ -124,5 +124,10 @@ export class NetworkReplacedError extends Error {
   }
 }
 
+/** Reports whether a call has failed because the gateways serve another network. */
+export function isReplaced(error: unknown): boolean {
+  return error instanceof Error && error.cause instanceof NetworkReplacedError
+}
+
 /** Reports a receipt whose only flaw is that too little time may be left in which to claim it. */
 export class MayExpireError extends InvalidReceiptError {}

@@ -11,9 +11,10 @@ const clockMarginMs = 60_000
 
 /**
  * A transaction has `landed` in a final block, is `replaced` there by another with its nonce, or is still `open`. `pruned`
- * says that the nonce is used, and that the chain no longer knows by which transaction.
+ * says that the nonce is used, and that the chain no longer knows by which transaction. On a chain that has been removed, one that has
+ * not landed has `missed`.
  */
-export type Fate = 'landed' | 'replaced' | 'open' | 'pruned'
+export type Fate = 'landed' | 'replaced' | 'open' | 'pruned' | 'missed'
 
 /** What at most one transaction can have in a block. `id` is equal for equal uses. */
 export type NonceUse = { chain: string; sender: Address; nonce: number; id: string }
@@ -48,6 +49,17 @@ export function hasHistorySince(pool: EndpointPool, chain: string, sinceMs: numb
   return pool.call({ name: 'eth_getBlockByNumber', path: `chain/${chain}` }, reachesBack, 'earliest', false)
 }
 
+/** Returns what the status of a transaction's newest promise says of it. One that has had none has `missed`. */
+export function fateInRecord(pool: EndpointPool, hash: Hash): Promise<Fate> {
+  type Status = { stage: string; legs?: Fate[]; receipt: { promise: { legs: { txHash: Hash }[] } } }
+  const read = (status: Status | null): Fate => {
+    if (status === null) return 'missed'
+    if (status.stage === 'included' || status.stage === 'final') return 'landed'
+    return status.legs?.[status.receipt.promise.legs.findIndex((leg) => leg.txHash === hash)] ?? 'open'
+  }
+  return pool.call({ name: 'keelhaul_getTransactionStatus' }, read, hash)
+}
+
 export type Watched = { tx: Hex; use: NonceUse; fate: Fate }
 
 /** Follows transactions until final blocks have used their nonces. */
@@ -56,7 +68,10 @@ export class FateWatch {
   /** A Unix time at which each nonce was not spent yet, if one is known. */
   private readonly freeAtMs = new Map<string, number>()
 
-  constructor(private readonly pool: EndpointPool) {}
+  constructor(
+    private readonly pool: EndpointPool,
+    private readonly network: () => Promise<Network>,
+  ) {}
 
   async add(network: Network, txs: readonly Hex[]) {
     for (const tx of txs) this.all.push({ tx, use: await nonceOf(network, tx), fate: 'open' })
@@ -74,8 +89,25 @@ export class FateWatch {
   /** Settles all the transactions with one nonce, or none. */
   private async refreshNonce(use: NonceUse) {
     const askedMs = Date.now()
-    if (!(await isSpent(this.pool, use))) return void this.freeAtMs.set(use.id, askedMs)
-    const rivals = this.all.filter((watched) => watched.use.id === use.id)
+    const rivals = () => this.all.filter((watched) => watched.use.id === use.id)
+    const isUsed = await isSpent(this.pool, use).catch(async (error) => ((await this.isRemoved(use.chain)) ? undefined : Promise.reject(error)))
+    if (isUsed === undefined) return this.refreshByRecord(rivals())
+    if (isUsed) return this.refreshSpent(use, rivals())
+    this.freeAtMs.set(use.id, askedMs)
+  }
+
+  async isRemoved(chain: string): Promise<boolean> {
+    return (await this.network().catch(() => undefined))?.removedChains?.some(({ name }) => name === chain) ?? false
+  }
+
+  /** A removed chain has no node, and a transaction lands only under a promise. */
+  private async refreshByRecord(rivals: Watched[]) {
+    const unlessForgotten = (error: unknown) => (isForgotten(error) ? ('pruned' as const) : Promise.reject(error))
+    const fates = await Promise.all(rivals.map(({ tx }) => fateInRecord(this.pool, keccak256(tx)).catch(unlessForgotten)))
+    for (const [i, rival] of rivals.entries()) rival.fate = fates[i] as Fate
+  }
+
+  private async refreshSpent(use: NonceUse, rivals: Watched[]) {
     let winner: Hash | undefined
     let isPruned = false
     for (const hash of rivals.map(({ tx }) => keccak256(tx))) {

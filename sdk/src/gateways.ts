@@ -15,6 +15,7 @@ import {
 } from './errors.js'
 import { estimateCalls, type Unestimated } from './estimate.js'
 import { chainById, isSameNetwork, type Network, parseNetwork, parseSlot, type Slot, withChainsOf } from './network.js'
+import { HeldNonces } from './nonces.js'
 import { haveSameCover, haveSameLimits, type Options, type Request, unmetOption } from './options.js'
 import { asUnknown } from './outcome.js'
 import { hashBatch, parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
@@ -39,11 +40,14 @@ const maxLookups = 32
 /** For how long the client believes that a chain does not exist. */
 const unknownChainTtlMs = 100
 
-/** A request, with the `performance.now()` at which it was made. Its relative options count from then, or have become `absolute`. */
-export type TimedRequest = Request & { calledMs: number; sender?: Address; absolute?: Options }
+/**
+ * A request, with the `performance.now()` at which it was made. Its relative options count from then, or have become
+ * `absolute`. With `defersDelivery`, it asks for its receipt at the commit, although its options say 'delivered'.
+ */
+export type TimedRequest = Request & { calledMs: number; sender?: Address; absolute?: Options; defersDelivery?: boolean }
 
 /** A request that is under way. */
-type Sending = { request: Request; copies: SentCopies; call: RpcCall<Receipt> }
+type Sending = { request: TimedRequest; copies: SentCopies; call: RpcCall<Receipt> }
 
 /** Asks the gateways for receipts, and checks every receipt before returning it. */
 export class Gateways {
@@ -55,12 +59,13 @@ export class Gateways {
   /** The bound requests that this client has signed, and that have failed. A repeat needs the blocks that they are bound to. */
   private readonly refusedBundles = new RecentRequests()
   private readonly clock = new SequencersClock((options) => this.slots(options))
+  readonly heldNonces = new HeldNonces(this, (request) => this.unresolved.find(request) !== undefined)
   private readonly lookupTurns = new Turns(maxLookups)
 
   constructor(
     private readonly pool: EndpointPool,
     private readonly record: SettlementRecord,
-    private readonly turns: Turns,
+    readonly turns: Turns,
   ) {}
 
   /**
@@ -109,7 +114,7 @@ export class Gateways {
       const prepare = async (request: TimedRequest): Promise<Sending> => {
         const earlier = this.unresolved.find(request)
         const copies = await this.planCopies(request, earlier, areNew)
-        const sent = { ...copies.sent, txs: request.txs }
+        const sent = { ...copies.sent, txs: request.txs, ...(request.defersDelivery && { waitFor: undefined, result: undefined }) }
         const accept = async (result: Wire<Receipt>, answeredMs: number) => {
           const receipt: NewReceipt = parseReceipt(result)
           if (sent.result) receipt.results = parseResults(receipt, result)
@@ -141,16 +146,20 @@ export class Gateways {
         if (!call.outcome.error)
           call.outcome = checkOptions(lookups.network, call.outcome.result, { ...copies.sent, blocks: copies.wanted }, belowFloor.get(call.outcome.result))
         let error = call.outcome.error as KeelhaulError | undefined
+        if (!error && request.defersDelivery) this.unresolved.add(request, copies) // No refusal of its repeat undoes the promise.
+        else if (!error && request.waitFor === 'delivered') this.unresolved.remove(request)
         if (!error) continue
         if (needsLookup(call) && isForgotten(call))
           error = await unlessIncluded(this.pool, request.txs, error)
         else if (needsLookup(call))
           error = await explainSpentNonce(lookups, request.txs, error, call.mayHaveRun, copies.firstSentMs)
         if (error.reason === 'outcome_unknown') this.unresolved.add(request, copies)
+        else if (error.reason === 'nonce_too_low' && call.mayHaveRun) this.unresolved.remove(request) // A final block has shown that.
         else if (isOver(error)) {
           this.unresolved.remove(request)
           this.clock.forget()
         }
+        if (error.reason === 'outcome_unknown' && request.sender && areNew) this.heldNonces.hold(lookups.network, request.sender, request, copies.sent)
         if (areNew && request.txs.some(isBound)) this.refusedBundles.add(request, copies)
         call.outcome = { error: Object.assign(error, { txs: request.txs, options: copies.sent }) }
       }
@@ -166,7 +175,7 @@ export class Gateways {
 
   /** Returns how a request is sent. If an earlier call with the same options is remembered, it keeps that one's limits. */
   private async planCopies(request: TimedRequest, earlier: SentCopies | undefined, isNew: boolean): Promise<SentCopies> {
-    const { txs, calledMs, sender: _, absolute, ...asked } = request
+    const { txs, calledMs, sender: _, defersDelivery: _defers, absolute, ...asked } = request
     const repeated = asRepeatOf(earlier ?? this.refusedBundles.find(request), asked)
     if (repeated) return { ...repeated, haveOtherTerms: earlier && (earlier.haveOtherTerms || !haveSameCover(earlier.sent, asked)) }
     const chainIds = txs.map(chainIdOf)
@@ -197,7 +206,7 @@ export class Gateways {
   /** Returns the error of a request that could not be sent. */
   private notSent(request: TimedRequest, cause: unknown): KeelhaulError {
     const { reason, message } = asKeelhaulError(cause)
-    const { txs, calledMs: _called, sender: _sender, absolute, ...asked } = request
+    const { txs, calledMs: _called, sender: _sender, defersDelivery: _defers, absolute, ...asked } = request
     const earlier = this.unresolved.find(request)
     const error = earlier ? asUnknown(String(cause)) : new KeelhaulError(reason, message)
     return Object.assign(error, { cause, txs, options: asRepeatOf(earlier, asked)?.sent ?? absolute ?? asked })

@@ -66,6 +66,14 @@ export class Turns {
     }
   }
 
+  /** Awaits the user's own code, which may take long, or need a turn itself. It stands aside once that has taken `afterMs`. */
+  async awaitUser<T>(work: T | Promise<T>, afterMs = sliceMs): Promise<T> {
+    let timer: ReturnType<typeof setTimeout> | undefined
+    const isSlow = new Promise<boolean>((resolve) => (timer = setTimeout(resolve, afterMs, true)))
+    const hasEnded = Promise.allSettled([work]).then(() => false)
+    return (await Promise.race([isSlow, hasEnded]).finally(() => clearTimeout(timer))) ? this.standAside(async () => work) : work
+  }
+
   private async enter() {
     if (this.running < this.limit) this.running++
     else await new Promise<void>((resolve) => this.waiting.push(resolve))

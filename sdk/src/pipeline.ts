@@ -1,11 +1,13 @@
-import { type Hex, isHex, type LocalAccount } from 'viem'
+import { type Hex, isAddress, isHex, type LocalAccount } from 'viem'
 import { max } from './amounts.js'
 import { hasFixedEnd } from './blocks.js'
+import type { Outcome } from './endpoint-pool.js'
 import { isTransient, isReason, KeelhaulError } from './errors.js'
+import { unestimatedGas } from './estimate.js'
 import { type Fees, mayPay, withHeadroom } from './fees.js'
-import type { Gateways } from './gateways.js'
+import type { Gateways, TimedRequest } from './gateways.js'
 import { type Options, refuseUnknown } from './options.js'
-import { pacer } from './pacing.js'
+import { pacer, sleep } from './pacing.js'
 import { maxLegs, type Receipt } from './receipt.js'
 import { type Call, cloneSendOptions, type Draft, draftCalls, type DraftRequest, type SendOptions, signDrafts } from './sign.js'
 
@@ -20,7 +22,7 @@ const maxBatch = 256
 const maxBatchData = 4 << 20
 /** The size of the largest transaction that a gateway accepts, so no call can have more data. */
 const maxDataBytes = 128 << 10
-/** How long the signing of a batch may take before it is blamed for an expiry. */
+/** How long the signing of a batch may take before it is blamed for an expiry, and one signature before it lends its turn. */
 const slowSigningMs = 2_000
 
 /** Makes a request take given nonces, which other transactions may have. Its relative options count from `calledMs`. */
@@ -52,6 +54,7 @@ type SignedRequest = Queued & DraftRequest & { txs: Hex[]; namedMs?: number | un
  * requests on its chains. A call keeps its nonce, so at most one of its signatures can be included in a block. No call
  * is ever signed with a second nonce, because a gateway may still hold the first signature and both could be included.
  *
+ * After `outcome_unknown`, later requests on its chains wait until it has a promise or has expired, so that none lands before it.
  * Every request gets transactions of its own, so an equal call is another payment, even if it gets the same nonce.
  */
 export class Pipeline {
@@ -114,11 +117,15 @@ export class Pipeline {
   private async sendBatch(batch: Queued[]) {
     const pace = pacer()
     let pending: SignedRequest[] = []
-    // A replacement is not estimated, since the promised state may have what it replaces.
-    const unestimated = await this.gateways.estimate(this.account.address, batch.map(({ calls, nonces }) => (nonces ? [] : calls)))
+    // The promised state may have what a replacement replaces. So only its payments are estimated, and a failure there says nothing.
+    const toEstimate = batch.map(({ calls, nonces }) => (nonces ? calls.filter(({ data = '0x' }) => data === '0x') : calls))
+    const unestimated = await this.gateways.estimate(this.account.address, toEstimate)
     for (const [i, queued] of batch.entries()) {
       await pace()
-      if (unestimated[i]) {
+      if (unestimated[i] && queued.nonces) {
+        const { chains } = await this.gateways.network()
+        for (const call of toEstimate[i] ?? []) if (chains.some(({ name, engine }) => name === call.chain && engine === 'evm')) call.gas ??= unestimatedGas
+      } else if (unestimated[i]) {
         queued.reject(unestimated[i])
         continue
       }
@@ -153,7 +160,10 @@ export class Pipeline {
    */
   private async sendRound(requests: SignedRequest[], floors: Map<bigint, bigint>): Promise<SignedRequest[]> {
     const sender = this.account.address
-    const params = requests.map(({ options, calledMs, absolute, txs }) => ({ ...options, calledMs, sender, absolute, txs }))
+    const params = requests.map(({ options, calledMs, absolute, txs }) => {
+      return { ...options, calledMs, sender, absolute, txs, defersDelivery: options.waitFor === 'delivered' }
+    })
+    const undelivered = new Map<string, [Queued, TimedRequest][]>() // by their chains
     const sentMs = performance.now()
     const outcomes = await this.gateways.promiseAll(params, { areNew: true })
     const again: SignedRequest[] = []
@@ -161,7 +171,10 @@ export class Pipeline {
     for (const [i, outcome] of outcomes.entries()) {
       const request = requests[i] as SignedRequest
       if (!outcome.error) {
-        request.resolve(outcome.result)
+        const chains = `${[...new Set(request.calls.map(({ chain }) => chain))].sort()}`
+        const sent = params[i] as TimedRequest
+        if (!sent.defersDelivery) request.resolve(outcome.result)
+        else undelivered.set(chains, [...(undelivered.get(chains) ?? []), [request, { ...sent, defersDelivery: false }]])
         continue
       }
       const { chainId = 0n, minGasPrice = 0n } = outcome.error as KeelhaulError
@@ -183,7 +196,22 @@ export class Pipeline {
         this.fail(request, outcome.error)
       }
     }
+    for (const sameChains of undelivered.values()) void this.awaitDelivery(sameChains)
     return again
+  }
+
+  /**
+   * Ends requests that have their promise, once their legs are delivered. A JSON-RPC batch is answered as a whole, and later requests
+   * wait for it. So if these had waited in their own batch, one chain could hold up the receipts of others.
+   */
+  private async awaitDelivery(requests: [Queued, TimedRequest][]) {
+    const repeats = requests.map(([, repeat]) => repeat)
+    const outcomes = await this.gateways.inTurn(() => this.gateways.promiseAll(repeats)).catch((error) => repeats.map(() => ({ error })))
+    for (const [i, [request]] of requests.entries()) {
+      const outcome = outcomes[i] as Outcome<Receipt>
+      if (outcome.error) request.reject(outcome.error)
+      else request.resolve(outcome.result)
+    }
   }
 
   /** Signs the calls of one request. It uses up a nonce for each call, or no nonce at all if it fails. */
@@ -213,8 +241,10 @@ export class Pipeline {
   }
 
   private async signDrafts(request: Queued & DraftRequest, floors?: Map<bigint, bigint>): Promise<Hex[]> {
-    const txs = await signDrafts(this.account, this.fees, request, floors)
-    await request.onSigned?.({ ...structuredClone(request.absolute), txs: [...txs] })
+    const { account, gateways: { turns } } = this
+    const signTransaction: LocalAccount['signTransaction'] = (tx) => turns.awaitUser(account.signTransaction(tx), slowSigningMs)
+    const txs = await signDrafts({ address: account.address, signTransaction }, this.fees, request, floors)
+    if (request.onSigned) await turns.awaitUser(request.onSigned({ ...structuredClone(request.absolute), txs: [...txs] }))
     return txs
   }
 
@@ -238,9 +268,10 @@ export class Pipeline {
   /** Returns the nonce of a request's first call on a chain. */
   private async firstNonce(chain: string): Promise<number> {
     const counted = this.nonces.get(chain)
-    if (counted === undefined) {
+    const { heldNonces, turns } = this.gateways
+    if (counted === undefined || (this.outdated.has(chain) && heldNonces.has(chain, this.account.address))) {
       this.outdated.delete(chain)
-      return this.gateways.nonce(chain, this.account.address)
+      return heldNonces.free(chain, this.account.address, (ms) => turns.standAside(() => sleep(ms)))
     }
     if (!this.outdated.delete(chain)) return counted
     // If no gateway tells the nonce, the pipeline's own count is worth a try: at worst it is refused.
@@ -299,10 +330,22 @@ export function cloneCalls(calls: readonly Call[]): Call[] {
     // Without a recipient, a call creates a contract from its data. If that is only a memo, the value is lost.
     if (!clone.to && (clone.value || (clone.data ?? '0x') === '0x'))
       throw new KeelhaulError('malformed', 'a call needs an address as its `to`')
+    // One wrong call would fail the estimates of its whole batch.
+    if (clone.to && !isAddress(clone.to)) throw new KeelhaulError('malformed', "a call's `to` is no address, or has a wrong checksum")
+    if (!fitsIn(clone.value, 256) || !fitsIn(clone.gas, 64))
+      throw new KeelhaulError('malformed', "a call's value and gas are whole numbers, which are neither negative nor too large")
     if (calls.length > maxLegs || (clone.data ?? '').length > 2 * maxDataBytes)
       throw new KeelhaulError('too_large', `send at most ${maxLegs} calls, each within 128 KiB`)
     return clone
   })
+}
+
+function fitsIn(number: bigint | undefined, bits: number): boolean {
+  try {
+    return BigInt.asUintN(bits, BigInt(number ?? 0)) === BigInt(number ?? 0)
+  } catch {
+    return false
+  }
 }
 
 /**

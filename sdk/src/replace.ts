@@ -14,12 +14,12 @@ import type { Gateways } from './gateways.js'
 import type { TransactionStatus } from './history.js'
 import { chainById } from './network.js'
 import { asUnknown, type Repeatable, type UnknownCalls } from './outcome.js'
-import { sleep } from './pacing.js'
+import { sleep, unlessAborted } from './pacing.js'
 import { cloneCalls, Pipeline } from './pipeline.js'
 import { maxLegs, type Receipt } from './receipt.js'
 import type { SettlementRecord } from './record.js'
 import { partOfBundle, renewalOptions } from './renew.js'
-import { type Call, cloneSendOptions, type SendOptions } from './sign.js'
+import type { Call, SendOptions } from './sign.js'
 import { chainIdOf } from './unresolved.js'
 
 /** Outlasts the deadline of a promise that is made at the call. */
@@ -73,10 +73,11 @@ type Services = {
 
 /** Returns the replacer of an account's transactions. */
 export async function replacerOf(services: Services, account: LocalAccount, txs: readonly Hex[]): Promise<Replacer> {
+  const calledMs = performance.now()
   const isRecent = ({ sent = 0 }: Repeatable<number>) => performance.now() - sent < timeoutMs
   const isInDoubt = txs.some((tx) => services.unknown.recall(repeatableOf(account, tx), isRecent).isInDoubt)
   const watch = await watchOf(services, txs).catch((error) => Promise.reject(isInDoubt ? asUnknown(error) : error))
-  return new Replacer(services, account, watch, isInDoubt)
+  return new Replacer(services, account, watch, isInDoubt, calledMs)
 }
 
 function repeatableOf({ address }: LocalAccount, tx: Hex): Repeatable<number> {
@@ -87,14 +88,13 @@ function repeatableOf({ address }: LocalAccount, tx: Hex): Repeatable<number> {
 /** Returns a watch that has these transactions. */
 export async function watchOf({ pool, gateways }: Services, txs: readonly Hex[]): Promise<FateWatch> {
   const copies = [...txs]
-  const watch = new FateWatch(pool)
+  const watch = new FateWatch(pool, () => gateways.network())
   await watch.add(await gateways.network((network) => copies.every((tx) => chainById(network, chainIdOf(tx)))), copies)
   return watch
 }
 
 /** Does one call of `cancel` or `replace`. */
 class Replacer {
-  private readonly calledMs = performance.now()
   private readonly originals: readonly Watched[]
   /** For each of the account's nonces, the first original that has it. */
   private readonly targets: Watched[] = []
@@ -112,6 +112,7 @@ class Replacer {
     private readonly account: LocalAccount,
     private readonly watch: FateWatch,
     private readonly isInDoubt: boolean,
+    private readonly calledMs: number,
   ) {
     this.originals = [...watch.all]
     for (const original of this.originals) {
@@ -129,7 +130,6 @@ class Replacer {
 
   async replace(given: readonly Call[] | undefined, options: SendOptions, signal: AbortSignal | undefined): Promise<Replacement> {
     const calls = cloneCalls(given ?? this.targets.map(callOf))
-    cloneSendOptions(options, calls)
     if (calls.length !== this.targets.length || calls.some(({ chain }, i) => chain !== this.targets[i]?.use.chain)) {
       const advice = 'give one call for each nonce of the originals, in their order and on the same chain'
       throw new KeelhaulError('malformed', `malformed: ${advice}`)
@@ -151,12 +151,17 @@ class Replacer {
 
   /** Sends the calls until they have a promise or cannot get one, and waits for the winner. */
   private async run(plan: Plan, signal: AbortSignal | undefined): Promise<Replacement> {
-    const limit = AbortSignal.timeout(timeoutMs)
+    const limit = AbortSignal.timeout(Math.max(0, Math.ceil(this.calledMs + timeoutMs - performance.now())))
     const ending = signal ? AbortSignal.any([limit, signal]) : limit
     let failure: unknown
-    for (let isHopeless = false; !limit.aborted && !signal?.aborted; await sleep(pauseMs)) {
+    // Nothing can be signed for a removed chain, and its nonces are decided.
+    const areRemoved = await Promise.all(this.targets.map(({ use }) => this.watch.isRemoved(use.chain)))
+    if (areRemoved.includes(true)) await this.watch.refresh().catch((error) => (failure = error))
+    for (let isHopeless = false; !ending.aborted && this.winner() === 'open'; await sleep(pauseMs)) {
       if (!this.receipt) {
-        failure = await this.send(plan)
+        failure = await unlessAborted(this.send(plan, ending), ending).catch(() => {
+          this.mayLand ||= this.watch.all.length > this.originals.length // The attempt that is left may be on its way.
+        })
         isHopeless = !this.receipt && !mayPass(failure, plan.options)
       }
       if (this.receipt) {
@@ -164,14 +169,14 @@ class Replacer {
         if (verdict?.status === 'broken') failure = new Error('the promise of the new transactions has broken')
         isHopeless = verdict?.status !== 'honored'
       }
-      await this.watch.refresh().catch((error) => (failure ??= error))
-      if (isHopeless || this.winner() !== 'open' || (await this.isBlocked(plan))) break
+      await unlessAborted(this.watch.refresh(), ending).catch((error) => (failure ??= ending.aborted ? undefined : error))
+      if (isHopeless || this.winner() !== 'open' || (await unlessAborted(this.isBlocked(plan), ending).catch(() => true))) break
     }
     return this.outcome(failure ?? new KeelhaulError('unavailable', `unavailable: gave up after: ${ending.reason}`))
   }
 
   /** Asks for a promise for the calls whose nonces are free, and returns the error. It repeats a request that can still serve. */
-  private async send(plan: Plan): Promise<unknown> {
+  private async send(plan: Plan, ending: AbortSignal): Promise<unknown> {
     const { options, mayBePartial } = plan
     const { gateways, fees } = this.services
     const legs = this.targets
@@ -180,6 +185,7 @@ class Replacer {
     const onSigned: SendOptions['onSigned'] = async (signed) => {
       await options.onSigned?.(signed)
       await this.watch.add(await gateways.network(), signed.txs)
+      ending.throwIfAborted() // The call has ended without this version.
     }
     const nonces = legs.map(({ use }) => ({
       nonce: use.nonce,
@@ -196,7 +202,7 @@ class Replacer {
       this.receipt = this.refusal.receipt ?? null
       if (repeated && this.refusal.minGasPrice) {
         this.refusal = undefined
-        return this.send(plan)
+        return this.send(plan, ending)
       }
     }
     this.mayLand ||= this.receipt !== null || isReason(this.refusal, 'outcome_unknown')
@@ -204,7 +210,7 @@ class Replacer {
   }
 
   private winnerOf({ id }: NonceUse): Winner {
-    const decisive = this.watch.all.find(({ use, fate }) => use.id === id && fate !== 'replaced')
+    const decisive = this.watch.all.find(({ use, fate }) => use.id === id && fate !== 'replaced' && fate !== 'missed')
     if (!decisive) return 'other'
     if (decisive.fate === 'open' || decisive.fate === 'pruned') return decisive.fate
     return this.originals.includes(decisive) ? this.winnerIfLanded(decisive) : 'replacement'
@@ -212,13 +218,14 @@ class Replacer {
 
   /**
    * Returns the winner of the nonce that a given transaction has used. The first one with that nonce is the original. A
-   * later one that does something else comes from an earlier call, which may have asked for the same as this one.
+   * later one that does what this call does comes from an earlier call like it.
    */
   private winnerIfLanded({ tx, use }: Watched): Winner {
     const i = this.targets.findIndex((target) => target.use.id === use.id)
     const effect = effectOf(parseTransaction(tx))
-    if (effect === effectOf(parseTransaction((this.targets[i] as Watched).tx))) return 'original'
-    return effect === effectOf(this.calls[i] as Call) ? 'replacement' : 'other'
+    const first = (this.targets[i] as Watched).tx
+    if (tx !== first && effect === effectOf(this.calls[i] as Call)) return 'replacement'
+    return effect === effectOf(parseTransaction(first)) ? 'original' : 'other'
   }
 
   private winner(): Winner {
@@ -256,6 +263,7 @@ class Replacer {
     if (result.winner === 'open') throw error(asKeelhaulError(failure).reason, `the originals may still land (${failure})`)
     if (originals.includes('pruned')) throw error('outcome_unknown', 'a nonce is used, and the chain no longer knows by which transaction')
     if (fates.includes('landed')) throw error('already_included', `of the new transactions, each is ${fates}; ${advice}`)
+    if (originals.includes('missed')) throw error('unknown_chain', 'a chain has been removed, and no original has landed')
     throw error('nonce_too_low', 'other transactions of the account have used the nonces')
   }
 }

@@ -74,7 +74,7 @@ export async function draftCalls(gateways: Gateways, calls: readonly Call[]) {
 export type DraftRequest = { network: Network; drafts: Draft[]; absolute: Options; isBound: boolean }
 
 /** Sets the price of each draft, and signs them. `floors` has the lowest price to offer for some chain IDs. */
-export async function signDrafts(account: LocalAccount, fees: Fees, request: DraftRequest, floors?: Map<bigint, bigint>) {
+export async function signDrafts(account: Pick<LocalAccount, 'address' | 'signTransaction'>, fees: Fees, request: DraftRequest, floors?: Map<bigint, bigint>) {
   const { drafts, absolute, isBound } = request
   for (const draft of drafts) draft.price = await fees.price(draft.call, draft.chain, floors?.get(draft.chain.chainId))
   if (absolute.penalty) raisePrices(request, absolute.penalty)

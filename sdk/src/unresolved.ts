@@ -2,7 +2,7 @@
 import { type Hash, type Hex, keccak256, parseTransaction } from 'viem'
 import type { EndpointPool } from './endpoint-pool.js'
 import { isReason, KeelhaulError } from './errors.js'
-import { blockOf, hasHistorySince, isSpent, nonceOf } from './fates.js'
+import { blockOf, fateInRecord, hasHistorySince, isSpent, nonceOf } from './fates.js'
 import { chainById, type Network } from './network.js'
 import { haveSameCover, haveSameLimits, type Options, type Request } from './options.js'
 import { maxUnresolved, rulesOutCopies } from './outcome.js'
@@ -136,15 +136,8 @@ export async function explainSpentNonce(
  * the record shows one of `txs` in a block.
  */
 export async function unlessIncluded(pool: EndpointPool, txs: readonly Hex[], doubt: KeelhaulError): Promise<KeelhaulError> {
-  type Status = { stage: string; legs?: string[]; receipt: { promise: { legs: { txHash: Hash }[] } } }
-  for (const [i, hash] of txs.map((tx) => keccak256(tx)).entries()) {
-    const hasLanded = (status: Status | null) => {
-      const fate = status?.legs?.[status.receipt.promise.legs.findIndex((leg) => leg.txHash === hash)]
-      return status?.stage === 'included' || status?.stage === 'final' || fate === 'landed'
-    }
-    const isIncluded = await pool.call({ name: 'keelhaul_getTransactionStatus' }, hasLanded, hash).catch(() => false)
-    if (isIncluded) return alreadyIncluded(i, hash, 'a block')
-  }
+  for (const [i, hash] of txs.map((tx) => keccak256(tx)).entries())
+    if ((await fateInRecord(pool, hash).catch(() => {})) === 'landed') return alreadyIncluded(i, hash, 'a block')
   return doubt
 }
 

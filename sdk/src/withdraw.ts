@@ -1,6 +1,6 @@
 import { type Address, type Hash, type Hex, keccak256, type LocalAccount, stringToHex, toHex } from 'viem'
 import type { EndpointPool } from './endpoint-pool.js'
-import { isOver, isReason, isTransient, KeelhaulError } from './errors.js'
+import { isOver, isReason, isReplaced, isTransient, KeelhaulError } from './errors.js'
 import { isSpent } from './fates.js'
 import { feeChoices, type Fees, randomBelow, tagOf } from './fees.js'
 import type { Gateways } from './gateways.js'
@@ -114,7 +114,7 @@ export class Withdrawer {
   private async attempt(signer: LocalAccount, { chain, amount, isRepeat }: Attempt, call: Repeatable<Request>): Promise<Withdrawal> {
     const { gateways, fees } = this.services
     const { available, withdrawals: [listed] } = await this.list(chain, signer.address, call.nonce)
-    if (!isRepeat) call.nonce = BigInt(await gateways.nonce(chain, signer.address))
+    if (!isRepeat) call.nonce = BigInt(await gateways.heldNonces.free(chain, signer.address))
     const wanted: Wanted = { chain, account: signer.address, amount, nonce: call.nonce, ...(call.tag ? { tag: call.tag } : {}) }
     if (isRepeat && listed) {
       const isSent = call.sent?.txs.some((tx) => keccak256(tx) === listed.txHash) // Its chain need not be asked then.
@@ -169,7 +169,8 @@ export class Withdrawer {
     const { chain, account, nonce } = wanted
     const unknown = (fact: string) => new KeelhaulError('outcome_unknown', `outcome_unknown: the withdrawal ${fact}; repeat it with nonce ${nonce}`)
     const ignoreOutage = (error: unknown) => {
-      if (!isTransient(error) && !isReason(error, 'sender_recovering', 'chain_lagging')) throw asUnknown(error)
+      const isOutage = isTransient(error) || isReason(error, 'sender_recovering', 'chain_lagging')
+      if (!isOutage || isReplaced(error)) throw asUnknown(error)
       return undefined
     }
     let wasSpent = false // by a block that was final before the record was read

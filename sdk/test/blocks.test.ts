@@ -30,12 +30,12 @@ const slotsAt = (openBlock: bigint) =>
     closedUntilMs: genesisTimeMs + (openBlock - 1n) * network.slotMs + 100n,
   }))
 
-// At the reading, the sequencers' clock shows 700 s, and block 41 of chain 1 closes in 500 ms. Chain 2 has slots of 500 ms.
+// At the reading, the sequencers' clock shows 700 s, and block 41 of chain 1 closes in 500 ms. Chain 2 has slots of 500 ms, and chain 3 of 12 s.
 test('the client names the blocks that its caller leaves out', () => {
-  const chains = [2000n, 500n].map((slotMs, i) => ({ name: '', chainId: BigInt(i + 1), gasLimit: 0n, baseFee: 0n, offsetMs: 0n, slotMs }))
+  const chains = [2000n, 500n, 12_000n].map((slotMs, i) => ({ name: '', chainId: BigInt(i + 1), gasLimit: 0n, baseFee: 0n, offsetMs: 0n, slotMs }))
   for (const c of readCases<Case>('blocks.json')) {
     const times = { accepting: !c.hasNoLeader, timeMs: 700_000n, closedUntilMs: genesisTimeMs + 81_500n, openSinceMs: 0n }
-    const slots = [c.openBlock ?? 41n, 164n].map((openBlock, i) => ({ chainId: BigInt(i + 1), openBlock, ...times }))
+    const slots = [c.openBlock ?? 41n, 164n, 7n].map((openBlock, i) => ({ chainId: BigInt(i + 1), openBlock, ...times }))
     const options = { blocks: rangesOf(c.blocks ?? []), expiresAtMs: c.expiresAtMs }
     const naming = { chainIds: c.chains ?? [1n], sentMs: Number(c.afterMs ?? 0), isDated: !c.isUndated }
     assert.deepEqual(nameBlocks({ ...network, chains }, { slots, arrivedMs: 0 }, options, naming).blocks, rangesOf(c.want), c.name)

@@ -1,3 +1,4 @@
+import './virtual-clock.js'
 import {
   type Call,
   defaultMaxGasPrice,
@@ -10,7 +11,6 @@ import {
 import assert from 'node:assert/strict'
 import { json } from 'node:stream/consumers'
 import { describe, type TestContext, test } from 'node:test'
-import { setTimeout as sleep } from 'node:timers/promises'
 import {
   createClient,
   type Hex,
@@ -24,6 +24,7 @@ import {
 } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { uniqueFees } from '../src/fees.js'
+import { sleep } from '../src/pacing.js'
 import { serve, sign } from './support.js'
 
 const baseFee = parseGwei('0.1')

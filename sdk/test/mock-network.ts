@@ -1,3 +1,4 @@
+import './virtual-clock.js'
 import { InvalidReceiptError, keelhaulActions, type Network, type Reason } from '@keelhaul/sdk'
 import { readFileSync } from 'node:fs'
 import { type TestContext } from 'node:test'

@@ -1,3 +1,4 @@
+import './virtual-clock.js'
 import assert from 'node:assert/strict'
 import { type TestContext, test } from 'node:test'
 import { checkReceipt, keelhaulActions, type Network, type Options, requestId, serializeReceipt } from '@keelhaul/sdk'

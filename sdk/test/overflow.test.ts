@@ -1,3 +1,4 @@
+import './virtual-clock.js'
 import assert from 'node:assert/strict'
 import { createHash } from 'node:crypto'
 import type { IncomingMessage } from 'node:http'

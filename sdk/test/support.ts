@@ -20,7 +20,7 @@ export function readCases<T>(name: string): T[] {
 
 /** Serves HTTP until the test ends, and returns the URL. */
 export async function serve(t: TestContext, listener: RequestListener, upgrade?: (...event: unknown[]) => void) {
-  const server = createServer(listener)
+  const server = createServer({ keepAliveTimeout: 0 }, listener) // Its own timers are on the real clock.
   if (upgrade) server.on('upgrade', upgrade)
   await new Promise<void>((resolve) => server.listen(0, '127.0.0.1', resolve))
   t.after(() => server.close().closeAllConnections())

@@ -1,10 +1,21 @@
-import { requestId, serializeReceipt } from '@keelhaul/sdk'
+import { keelhaulActions, type KeelhaulError, requestId, serializeReceipt } from '@keelhaul/sdk'
 import type { TestContext } from 'node:test'
-import { type Address, type Hash, type Hex, keccak256, parseTransaction } from 'viem'
+import { type Address, createClient, type Hash, type Hex, http, keccak256, parseTransaction } from 'viem'
+import { sleep } from '../src/pacing.js'
 import { domain, network, signer } from './mock-network.js'
 import { type Methods, serveMethods, sign } from './support.js'
 
 export const chainId = domain.chainId + 1n
+
+export const connect = (...gateways: string[]) =>
+  createClient({ account: signer, transport: http(gateways[0]) }).extend(keelhaulActions({ gateways })).keelhaul
+
+/** Returns the error of a call, if it has one. */
+export const endOf = (call: Promise<unknown>) => call.then(() => undefined, (error: KeelhaulError) => error)
+
+/** Returns an answer that takes a second, so that a call makes few attempts. */
+// oxlint-disable-next-line unicorn/no-thenable
+export const slowly = (answer: unknown) => ({ then: (give: (answer: unknown) => void) => sleep(1_000).then(() => give(answer)) })
 
 /** Plays a gateway for one account on one chain. What it admits is final at once. */
 export class TinyNetwork {
@@ -27,10 +38,11 @@ export class TinyNetwork {
     return this.landed.find((tx) => keccak256(tx) === hash)
   }
 
-  private async promise({ txs, salt, beneficiary = signer.address }: { txs: [Hex]; salt?: Hash; beneficiary?: Address }) {
+  async promise({ txs, salt, beneficiary = signer.address }: { txs: [Hex]; salt?: Hash; beneficiary?: Address }) {
     const { nonce = 0 } = parseTransaction(txs[0])
     this.asked.push(...txs)
     if (nonce === this.landed.length) this.landed.push(...txs)
+    else if (nonce > this.landed.length) return 'nonce_too_high'
     else if (this.landed[nonce] !== txs[0]) return 'nonce_too_low'
     if (this.isLossy) return 'outcome_unknown'
     const hashes = txs.map((tx) => keccak256(tx))

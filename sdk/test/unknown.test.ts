@@ -1,18 +1,14 @@
-import './virtual-clock.js'
-import { bindBundle, keelhaulActions, type KeelhaulError, serializeReceipt, type Withdrawal } from '@keelhaul/sdk'
+import { bindBundle, type KeelhaulError, serializeReceipt, type Withdrawal } from '@keelhaul/sdk'
 import assert from 'node:assert/strict'
 import { describe, test } from 'node:test'
-import { type Address, createClient, type Hash, type Hex, http, keccak256, zeroHash } from 'viem'
+import { type Address, type Hash, type Hex, keccak256, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { isBound } from '../src/bundle.js'
-import { sleep } from '../src/pacing.js'
-import { domain, signer, txs } from './mock-network.js'
+import { domain, network as described, signer, txs } from './mock-network.js'
 import { readCases, scripted, sign } from './support.js'
-import { chainId, TinyNetwork } from './tiny-network.js'
+import { chainId, connect, endOf, slowly, TinyNetwork } from './tiny-network.js'
 
-const connect = (...gateways: string[]) => createClient({ account: signer, transport: http(gateways[0]) }).extend(keelhaulActions({ gateways })).keelhaul
 type Keelhaul = ReturnType<typeof connect>
-const endOf = (call: Promise<unknown>) => call.then(() => undefined, (error: KeelhaulError) => error)
 
 const [to, another]: [Address, Address] = [`0x${'01'.repeat(20)}`, `0x${'02'.repeat(20)}`]
 const seven = { chain: '1', amount: 7n }
@@ -39,10 +35,6 @@ const kindsOfCall: Record<string, (keelhaul: Keelhaul) => Promise<[KeelhaulError
     return [await endOf(replace()), replace]
   },
 }
-
-/** Returns a refusal that takes a second, so that a call makes few attempts. */
-// oxlint-disable-next-line unicorn/no-thenable
-const slowly = (answer: unknown) => ({ then: (give: (answer: unknown) => void) => sleep(1_000).then(() => give(answer)) })
 
 describe('a lost answer stays unknown until a refusal rules out every copy', { concurrency: true }, () => {
   for (const row of readCases<Record<string, string>>('unknown-outcomes.json'))
@@ -207,4 +199,31 @@ test('a wait claims a promise whose number a node has lost', async (t) => {
     },
   }))
   assert.equal((await keelhaul.waitForVerdict({ receipt })).status, 'broken')
+})
+
+test('the wait for a withdrawal ends in a successor', async (t) => {
+  const keelhaul = connect(await new TinyNetwork().serve(t, {
+    keelhaul_network: scripted(described, { ...described, domain: { ...domain, salt: zeroHash } }),
+    eth_getTransactionCount: () => slowly('unavailable'),
+  }))
+  const withdrawal: Withdrawal = { ...seven, account: signer.address, nonce: 0n, txHash: zeroHash, credited: 0n, status: 'sent' }
+  await assert.rejects(keelhaul.waitForWithdrawal({ withdrawal, signal: AbortSignal.timeout(60_000) }), { reason: 'outcome_unknown' })
+})
+
+test('the fates on a removed chain come from the record', async (t) => {
+  const tx = await signer.signTransaction({ ...payment, nonce: 0 })
+  const receipt = { promise: { legs: [{ txHash: keccak256(tx) }] } }
+  const cases = [
+    [{ stage: 'final', receipt }, 'landed', 'already_included'],
+    [{ stage: 'broken', legs: ['missed'], receipt }, 'missed', 'unknown_chain'],
+    ['pruned', 'pruned', 'outcome_unknown'],
+  ]
+  for (const [status, fate, reason] of cases) {
+    const keelhaul = connect(await new TinyNetwork().serve(t, {
+      keelhaul_network: () => ({ ...described, chains: described.chains.slice(1), removedChains: described.chains.slice(0, 1) }),
+      eth_getTransactionCount: () => 'unknown_chain',
+      keelhaul_getTransactionStatus: () => status,
+    }))
+    assert.deepEqual([...(await keelhaul.getFates({ txs: [tx] })), (await endOf(keelhaul.cancel({ txs: [tx] })))?.reason], [fate, reason])
+  }
 })

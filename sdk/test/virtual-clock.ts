@@ -5,6 +5,8 @@ import { setTimeout as realTimeout } from 'node:timers'
 
 /** How much time passes at most for each idle millisecond. The rest is slack for the work of the kernel and of other threads. */
 const stepMs = 20
+/** Timers are due at multiples of this, so that many share a tick. */
+const grainMs = 10
 
 const [startMs, startDateMs] = [Math.ceil(performance.now()), Date.now()]
 let nowMs = startMs
@@ -23,7 +25,7 @@ class Timer {
   }
 
   refresh() {
-    this.dueMs = nowMs + (this.delayMs >= 1 ? this.delayMs : 0)
+    this.dueMs = this.delayMs >= 1 ? Math.ceil((nowMs + this.delayMs) / grainMs) * grainMs : nowMs
     timers.delete(this)
     timers.add(this)
     ticker.ref()
@@ -40,11 +42,6 @@ class Timer {
     this.keepsAlive = false
     return this
   }
-}
-
-/** Lets time pass although the process is busy, as a slow signer's would. */
-export function spend(ms: number) {
-  nowMs += ms
 }
 
 let idleMs = 0
@@ -73,7 +70,7 @@ const ticker = realTimeout(tick, 1).unref()
 const start = (repeats: boolean) => (run: (...args: unknown[]) => void, ms = 0, ...args: unknown[]) => new Timer(() => run(...args), ms, repeats)
 const clear = (timer: Timer) => void timers.delete(timer)
 Object.assign(globalThis, { setTimeout: start(false), setInterval: start(true), clearTimeout: clear, clearInterval: clear })
-performance.now = () => nowMs
+performance.now = () => (nowMs += 0.001) // No two moments are the same, and a loop that waits for the clock ends.
 Date.now = () => startDateMs + Math.floor(nowMs - startMs)
 AbortSignal.timeout = (ms) => {
   const controller = new AbortController()

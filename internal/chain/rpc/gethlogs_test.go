@@ -10,6 +10,7 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -28,6 +29,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -229,6 +231,31 @@ func TestAnEVMChainEstimatesNothingThatItWouldRefuse(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAPaymentWhoseRecipientAPromisedLegMayCreateGetsGasToSpare(t *testing.T) {
+	r := newGethReadsRig(t)
+	r.sealCreations("00")
+	var running sync.WaitGroup
+	running.Go(func() { r.engine.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	outlook := r.Outlook()
+	r.engine.Follow(outlook)
+	Want(t, "error", r.engine.AwaitPending(t.Context(), outlook.Cursor), nil)
+	calls := []jsonObject{{"to": Carol, "value": "0x1"}, {"to": Alice.Address, "value": "0x1"}}
+	estimate := func(promised protocol.Cursor) (estimates []apitypes.Estimate) {
+		params := jsonrpc.Params{}
+		for _, param := range []any{promised, "keelhaul_estimateCalls", []any{Alice.Address, calls}} {
+			encoded, _ := json.Marshal(param)
+			params = append(params, encoded)
+		}
+		answer, err := r.methods["keelhaul_atPending"](t.Context(), params)
+		Want(t, "error", err, nil)
+		return answer.([]apitypes.Estimate)
+	}
+	behind := estimate(protocol.Cursor{Block: r.Sealed() + 1, Next: 1})
+	Want(t, "the gas for an unused address", behind[0].Gas, apitypes.UnestimatedGas)
+	Want(t, "the gas for one with a nonce", behind[1].Gas, 21_000)
 }
 
 func TestAnAccessListTellsHowItsCallFails(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -127,8 +128,11 @@ func (r *gethReads) callBundle(ctx context.Context, p jsonrpc.Params) (any, erro
 	})
 }
 
-// estimateCalls answers keelhaul_estimateCalls(from, calls). Calls without data wait for nobody's legs, and take a turn only if
-// a recipient has code.
+// paymentWait is how long the estimate of a payment waits for the promised legs, of which one may create its recipient.
+const paymentWait = 250 * time.Millisecond
+
+// estimateCalls answers keelhaul_estimateCalls(from, calls). Calls without data hardly wait for others' legs, and take no turn,
+// unless a recipient has code.
 func (r *gethReads) estimateCalls(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var from common.Address
 	var calls []apitypes.PlannedCall
@@ -138,26 +142,42 @@ func (r *gethReads) estimateCalls(ctx context.Context, p jsonrpc.Params) (any, e
 	if len(calls) > apitypes.MaxEstimatedCalls {
 		return nil, refusal.TooLarge.Because("name at most %d calls", apitypes.MaxEstimatedCalls)
 	}
-	if slices.ContainsFunc(calls, apitypes.PlannedCall.NeedsPending) {
-		if err := r.awaitPending(ctx); err != nil {
-			return nil, err
+	if !slices.ContainsFunc(calls, apitypes.PlannedCall.NeedsPending) {
+		if estimates, err := r.estimatePayments(ctx, calls); estimates != nil || err != nil {
+			return estimates, err
 		}
-	} else if estimates, err := r.estimatePayments(ctx, calls); estimates != nil || err != nil {
-		return estimates, err
+	}
+	if err := r.awaitPending(ctx); err != nil {
+		return nil, err
 	}
 	return r.execute(ctx, func(ctx context.Context) (jsonrpc.Encoded, error) {
 		return r.callEngine(ctx, engineapi.MethodEstimateCalls, from, calls)
 	})
 }
 
-// estimatePayments returns the estimates of calls without data, or nil if any of them runs code.
+// estimatePayments returns the estimates of calls without data, or nil if any of them runs code. A recipient that a leg which has not
+// run yet may create gets gas to spare.
 func (r *gethReads) estimatePayments(ctx context.Context, calls []apitypes.PlannedCall) ([]apitypes.Estimate, error) {
 	recipients, estimates := make([]common.Address, len(calls)), make([]apitypes.Estimate, len(calls))
 	for i, call := range calls {
 		if call.To == nil {
 			return nil, nil
 		}
-		recipients[i], estimates[i].Gas = *call.To, cmp.Or(call.Gas, hexutil.Uint64(params.TxGas))
+		recipients[i] = *call.To
+	}
+	var haveNonces []bool
+	if text, err := r.callEngine(ctx, engineapi.MethodHaveNonces, recipients); err != nil {
+		return nil, err
+	} else if json.Unmarshal(text, &haveNonces) != nil || len(haveNonces) != len(calls) {
+		return nil, refusal.Unavailable.Because("the engine of %s has answered for other recipients", r.rules.Name)
+	}
+	briefly, cancel := context.WithTimeout(ctx, paymentWait)
+	defer cancel()
+	isBehind := slices.Contains(haveNonces, false) && r.awaitPending(briefly) != nil
+	for i, call := range calls {
+		if estimates[i].Gas = cmp.Or(call.Gas, hexutil.Uint64(params.TxGas)); call.Gas == 0 && isBehind && !haveNonces[i] {
+			estimates[i].Gas = apitypes.UnestimatedGas
+		}
 	}
 	if haveCode, err := r.callEngine(ctx, engineapi.MethodHaveCode, recipients); err != nil || string(haveCode) != "false" {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -15,6 +16,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
+
+// paymentCursorWait is how long the estimate of a payment waits to hear which legs are promised.
+const paymentCursorWait = 200 * time.Millisecond
 
 // toolMethods returns the methods with which an EVM chain traces, simulates and tries transactions.
 func (e *endpoint) toolMethods() jsonrpc.Methods {
@@ -34,7 +38,12 @@ func (e *endpoint) toolMethods() jsonrpc.Methods {
 			if p.Bind(new(common.Address), &calls) == nil && slices.ContainsFunc(calls, api.PlannedCall.NeedsPending) {
 				return e.relayAtPending(ctx, "keelhaul_estimateCalls", p)
 			}
-			return e.relay(ctx, "keelhaul_estimateCalls", p)
+			briefly, cancel := context.WithTimeout(ctx, paymentCursorWait)
+			defer cancel()
+			promised, _ := e.endOfPromised(briefly) // Without a leader, the legs that the chain has must do.
+			var result jsonrpc.Encoded
+			err := e.read(ctx, callTimeout, &result, "keelhaul_atPending", promised, "keelhaul_estimateCalls", p.Any())
+			return result, err
 		},
 	}
 }

@@ -5,6 +5,7 @@ package operatorkey
 import (
 	"context"
 	"crypto/ecdsa"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,36 +13,35 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/signer/core/apitypes"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A key's place is one of these, or the URL of a remote signer.
 const InFile, Offline = "file", "offline"
 
-const (
-	// remoteTimeout leaves time for a person at the signer to approve.
-	remoteTimeout = 5 * time.Minute
-	// recoveryIDOffset is what typed data's signatures add to v.
-	recoveryIDOffset = 27
-	// codeNoMethod is JSON-RPC's error for an unknown method.
-	codeNoMethod = -32601
-)
-
-// remoteMethods are the names under which signers offer EIP-712: wallets and nodes, Web3Signer, and Clef.
-var remoteMethods = []string{"eth_signTypedData_v4", "eth_signTypedData", "account_signTypedData"}
+// recoveryIDOffset is what typed data's signatures add to v.
+const recoveryIDOffset = 27
 
 // ErrNoSignature means that the input has ended before an offline signature came.
 var ErrNoSignature = errors.New("no signature was given, so nothing was sent")
+
+// An unsignedError is a failure to get a signature.
+type unsignedError struct{ error }
+
+func (e unsignedError) Unwrap() error { return e.error }
+
+// IsUnsigned reports whether err is a failure to get a signature, after which nothing has been sent.
+func IsUnsigned(err error) bool {
+	_, isUnsigned := errors.AsType[unsignedError](err)
+	return isUnsigned
+}
 
 // A Key signs as one address, for one network.
 type Key struct {
@@ -112,7 +112,7 @@ func (k *Key) sign(ctx context.Context, name string, fields [][3]string) (signat
 	}
 	// TypedData's own JSON has an empty verifyingContract, which some wallets refuse.
 	request := map[string]any{"types": data.Types, "primaryType": name, "domain": data.Domain.Map(), "message": data.Message}
-	var signed hexutil.Bytes
+	var signed []byte
 	switch {
 	case k.File != nil:
 		signed, err = Sign(&data, k.File)
@@ -121,10 +121,13 @@ func (k *Key) sign(ctx context.Context, name string, fields [][3]string) (signat
 	default:
 		signed, err = k.askRemote(ctx, request)
 	}
-	if err != nil {
-		return signature, err
+	if err == nil {
+		signature, err = k.checked(&data, signed)
 	}
-	return k.checked(&data, signed)
+	if err != nil {
+		return signature, unsignedError{err}
+	}
+	return signature, nil
 }
 
 // Sign signs typed data with a key at hand.
@@ -140,38 +143,35 @@ func Sign(data *apitypes.TypedData, key *ecdsa.PrivateKey) ([]byte, error) {
 	return signature, err
 }
 
-// checked returns a signature in the form that the rules take, unless it is not the key's.
+// checked returns a signature in the form that the rules take, unless it is not the key's. Signers differ in how they write v, in
+// whether they fold it into s as EIP-2098 does, and in whether s is low. So checked finds those out by itself.
 func (k *Key) checked(data *apitypes.TypedData, signed []byte) (signature promise.Signature, err error) {
+	const rsBytes, maxVBytes = crypto.RecoveryIDOffset, 32
 	digest, _, err := apitypes.TypedDataAndHash(*data)
-	if err != nil || len(signed) != len(signature) {
+	if err != nil || len(signed) < rsBytes || len(signed) > rsBytes+maxVBytes {
 		return signature, errors.Join(err, fmt.Errorf("a signature has %d bytes, and this has %d; nothing was sent", len(signature), len(signed)))
 	}
-	signature = promise.Signature(signed)
-	signature[crypto.RecoveryIDOffset] %= recoveryIDOffset
-	if public, err := crypto.SigToPub(digest, signature[:]); err != nil || crypto.PubkeyToAddress(*public) != k.Address {
-		return promise.Signature{}, fmt.Errorf("that is not the signature of %s for this %s; nothing was sent", k.Address, data.PrimaryType)
+	copy(signature[:], signed)
+	s := new(big.Int).SetBytes(signature[rsBytes/2 : rsBytes])
+	if len(signed) == rsBytes {
+		s.SetBit(s, 255, 0)
 	}
-	signature[crypto.RecoveryIDOffset] += recoveryIDOffset
-	return signature, nil
-}
-
-func (k *Key) askRemote(ctx context.Context, request map[string]any) (signature hexutil.Bytes, err error) {
-	ctx, cancel := context.WithTimeout(ctx, remoteTimeout)
-	defer cancel()
-	for _, method := range remoteMethods {
-		err = rpcclient.Direct.Call(ctx, k.place, &signature, method, k.Address, request)
-		if answer, _ := errors.AsType[*rpcclient.Error](err); answer == nil || answer.Code != codeNoMethod {
-			break
+	if negated := new(big.Int).Sub(crypto.S256().Params().N, s); negated.Sign() > 0 && negated.Cmp(s) < 0 {
+		s = negated
+	}
+	s.FillBytes(signature[rsBytes/2 : rsBytes])
+	for id := range byte(2) {
+		signature[rsBytes] = id
+		if public, err := crypto.SigToPub(digest, signature[:]); err == nil && crypto.PubkeyToAddress(*public) == k.Address {
+			signature[rsBytes] += recoveryIDOffset
+			return signature, nil
 		}
 	}
-	if err != nil { // The cause must not pass for an answer of settlement.
-		return nil, fmt.Errorf("the remote signer of %s has not signed, so nothing was sent: %v", k.Address, err)
-	}
-	return signature, nil
+	return promise.Signature{}, fmt.Errorf("that is not the signature of %s for this %s; nothing was sent", k.Address, data.PrimaryType)
 }
 
 // askPerson prints the typed data, and reads its signature from one line of the standard input.
-func (k *Key) askPerson(ctx context.Context, request map[string]any) (hexutil.Bytes, error) {
+func (k *Key) askPerson(ctx context.Context, request map[string]any) ([]byte, error) {
 	text, _ := json.Marshal(request) // No value can fail to encode.
 	fmt.Fprintf(os.Stderr, "Sign this typed data as %s, with keelhaul key sign or any wallet, and enter the signature:\n%s\n", k.Address, text)
 	entered := make(chan string, 1)
@@ -187,10 +187,15 @@ func (k *Key) askPerson(ctx context.Context, request map[string]any) (hexutil.By
 		if line == "" {
 			return nil, ErrNoSignature
 		}
-		signature, err := hexutil.Decode(line)
+		signature, err := decodeSignature(line)
 		if err != nil {
 			return nil, fmt.Errorf("a signature is 0x and 130 hex digits, so nothing was sent: %w", err)
 		}
 		return signature, nil
 	}
+}
+
+// decodeSignature reads hex digits, with or without 0x.
+func decodeSignature(text string) ([]byte, error) {
+	return hex.DecodeString(strings.TrimPrefix(strings.ToLower(text), "0x"))
 }

@@ -54,6 +54,11 @@ func configure(dir string, o Options) (*config.Network, error) {
 
 // reconfigure changes the ports and the tuning of an existing network. Nothing else about it can change.
 func (o Options) reconfigure(c *config.Network) error {
+	for _, name := range o.EVM {
+		if chain := c.Genesis.ChainByName(name); chain >= 0 && !c.Genesis.Chains[chain].IsEVM() {
+			return fmt.Errorf("%s describes a network whose %s runs no contracts, and --evm cannot change that; choose an empty --dir", c.Dir, name)
+		}
+	}
 	rules := c.Genesis.Hash()
 	if err := o.apply(c.Genesis, &c.Tuning); err != nil {
 		return err

@@ -1,8 +1,11 @@
 package devnet
 
 import (
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
@@ -19,5 +22,14 @@ func TestNewPortsNeverReplaceOtherHostsOrTLS(t *testing.T) {
 		if err := (Options{Port: port}).reconfigure(c); (err == nil) != mayMove {
 			t.Errorf("with a gateway at %s, the error is %v", gateway.URL(), err)
 		}
+	}
+}
+
+func TestAnOldNetworkIsNotResumedForAnEVMChainThatItLacks(t *testing.T) {
+	g := genesis.Default(time.Unix(1e9, 0))
+	g.Hash() // A network that is loaded has computed it.
+	err := Options{EVM: []string{"quay"}}.reconfigure(&config.Network{Genesis: g})
+	if err == nil || !strings.Contains(err.Error(), "--evm") {
+		t.Error(err)
 	}
 }

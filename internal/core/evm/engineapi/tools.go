@@ -16,6 +16,8 @@ const (
 	MethodEstimateCalls = "eth_estimateCalls"
 	// MethodHaveCode takes some addresses, and reports whether any has code after the legs that have run. It runs no EVM.
 	MethodHaveCode = "eth_haveCode"
+	// MethodHaveNonces is the same for nonces, and answers for each address. One with a nonce and no code never gets any.
+	MethodHaveNonces = "eth_haveNonces"
 	// MethodUseTool takes the name of eth_simulateV1, debug_traceCall or debug_traceTransaction, its parameters, and whether it is
 	// to run at "pending", whichever block those name.
 	MethodUseTool = "eth_useTool"

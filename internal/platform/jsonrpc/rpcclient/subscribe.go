@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net/http/httptrace"
 	"time"
 
 	"github.com/coder/websocket"
@@ -16,7 +17,7 @@ const maxNotificationBytes = 1 << 20
 
 // Subscribe calls a method that starts a subscription, on a WebSocket of its own, and passes the result of each
 // notification to take, which must not keep it. Subscribe returns the error of take, of the server or of the connection.
-// It gives up on a server that is silent for the timeout.
+// It gives up on a server that is silent for the timeout. Each step of connecting, and each KiB of a message, ends a silence.
 func Subscribe(
 	ctx context.Context, url string, timeout time.Duration, take func(*fastjson.Value) error, method string, params ...any,
 ) error {
@@ -28,7 +29,10 @@ func Subscribe(
 	if err != nil {
 		return err
 	}
-	socket, refused, err := dialSocket(ctx, url)
+	progressed := func() { silence.Reset(timeout) }
+	socket, refused, err := dialSocket(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		ConnectDone: func(string, string, error) { progressed() }, GotConn: func(httptrace.GotConnInfo) { progressed() },
+	}), url)
 	if err != nil {
 		var answer Answer
 		if refused != nil && refused.Body != nil && json.NewDecoder(refused.Body).Decode(&answer) == nil && answer.Error != nil {
@@ -42,9 +46,9 @@ func Subscribe(
 	var parser fastjson.Parser
 	var text bytes.Buffer
 	for err = socket.Write(ctx, websocket.MessageText, call); err == nil; {
-		silence.Reset(timeout)
+		progressed()
 		var result *fastjson.Value
-		if result, err = readNotification(socket, &parser, &text); result != nil {
+		if result, err = readNotification(socket, &parser, &text, progressed); result != nil {
 			silence.Stop()
 			err = take(result)
 		}
@@ -53,13 +57,13 @@ func Subscribe(
 }
 
 // readNotification reads one message. The result is nil if that is the answer to the call.
-func readNotification(socket *websocket.Conn, parser *fastjson.Parser, text *bytes.Buffer) (*fastjson.Value, error) {
+func readNotification(socket *websocket.Conn, parser *fastjson.Parser, text *bytes.Buffer, progressed func()) (*fastjson.Value, error) {
 	_, in, err := socket.Reader(context.Background())
 	if err != nil {
 		return nil, err
 	}
 	text.Reset()
-	if _, err := text.ReadFrom(in); err != nil {
+	if err := readWatched(text, in, progressed); err != nil {
 		return nil, err
 	}
 	message, err := parser.ParseBytes(text.Bytes())

@@ -27,12 +27,20 @@ func Watched(progressed func()) Transport {
 		}
 		defer response.Body.Close()
 		var answer bytes.Buffer
-		for limited := io.LimitReader(response.Body, MaxAnswerBytes); err == nil; progressed() {
-			_, err = io.CopyN(&answer, limited, progressBytes)
-		}
-		if err != io.EOF {
+		if err := readWatched(&answer, io.LimitReader(response.Body, MaxAnswerBytes), progressed); err != nil {
 			return nil, "", fmt.Errorf("read the answer of %s: %w", Origin(request.URL.String()), err)
 		}
 		return answer.Bytes(), response.Status, nil
 	}
+}
+
+// readWatched reads to the end, and calls progressed after each progressBytes.
+func readWatched(to *bytes.Buffer, from io.Reader, progressed func()) (err error) {
+	for ; err == nil; progressed() {
+		_, err = io.CopyN(to, from, progressBytes)
+	}
+	if err == io.EOF {
+		return nil
+	}
+	return err
 }

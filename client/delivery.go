@@ -1,0 +1,37 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// A JSON-RPC batch is answered as a whole, and a Pipeline's later requests wait for it. So a request that waits for its delivery would
+// let one chain hold up the receipts of others. A Pipeline therefore gets every receipt at the commit, and then repeats such requests.
+
+// awaitDeliveries ends the requests that have their promise, once their legs are delivered. Those with the same chains share a batch.
+func (p *Pipeline) awaitDeliveries(requests []*Future) {
+	byChains := map[string][]*Future{}
+	for _, f := range requests {
+		chains := fmt.Sprint(slices.Sorted(slices.Values(f.addChainsTo(nil))))
+		byChains[chains] = append(byChains[chains], f)
+	}
+	c := p.client
+	for _, requests := range byChains {
+		go func() {
+			repeats := make([]*Future, len(requests))
+			for i, f := range requests {
+				c.unresolved.add(f.request.id(), f.copies) // No refusal of the repeat undoes the promise.
+				repeats[i] = &Future{request: Request{Txs: f.request.Txs, Options: f.copies.sent.clone()}, sender: f.sender}
+			}
+			c.promiseAll(p.ctx, repeats)
+			for i, f := range requests {
+				f.receipt, f.results, f.err = repeats[i].receipt, repeats[i].results, repeats[i].err
+				if !errors.Is(f.err, ErrOutcomeUnknown) {
+					c.unresolved.remove(f.request.id())
+				}
+				close(f.done)
+			}
+		}()
+	}
+}
