@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
@@ -38,7 +39,7 @@ func (all *Endpoints) EarlyServer(chain int) *jsonrpc.Server {
 	for name, blockAt := range stateReads {
 		server.Methods[name] = pendingForLatest(server.Methods[name], blockAt)
 	}
-	server.Methods["eth_getTransactionReceipt"] = e.orEarlyReceipt(server.Methods["eth_getTransactionReceipt"])
+	server.Methods["eth_getTransactionReceipt"] = e.patiently(e.orEarlyReceipt(server.Methods["eth_getTransactionReceipt"]))
 	server.Ordered["eth_sendRawTransactionSync"] = e.sendRawTransactionSync(true)
 	return server
 }
@@ -52,8 +53,8 @@ func pendingForLatest(method jsonrpc.Method, blockAt int) jsonrpc.Method {
 	}
 }
 
-// orEarlyReceipt wraps eth_getTransactionReceipt. Its null says only that the transaction is in no block, and so stands if no early
-// receipt can be had. An early receipt takes ethersCacheTime from the call, since the reads before it may have gone to another gateway.
+// orEarlyReceipt wraps eth_getTransactionReceipt. An early receipt takes ethersCacheTime from the call, since the reads before it
+// may have gone to another gateway.
 func (e *endpoint) orEarlyReceipt(method jsonrpc.Method) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		asked := time.Now()
@@ -65,7 +66,9 @@ func (e *endpoint) orEarlyReceipt(method jsonrpc.Method) jsonrpc.Method {
 		asking, cancel := context.WithTimeout(ctx, stallDelay)
 		defer cancel()
 		receipt, err := e.backend.ReceiptAfter(asking, hash, 0)
-		if err != nil || receipt == nil {
+		if err != nil {
+			return nil, e.unlessChainLacks(ctx, hash)
+		} else if receipt == nil {
 			return nil, nil
 		}
 		var early *earlyReceipt
@@ -74,8 +77,21 @@ func (e *endpoint) orEarlyReceipt(method jsonrpc.Method) jsonrpc.Method {
 				rpcclient.Sleep(ctx, ethersCacheTime-time.Since(asked))
 			}
 		})
+		if early == nil {
+			return nil, e.unlessChainLacks(ctx, hash)
+		}
 		return early, nil
 	}
+}
+
+// unlessChainLacks returns an outage for a transaction whose early receipt cannot be had now. It may have been given before, and a
+// wallet takes a receipt that goes away for a reorganization. The error is nil if the chain lacks the leg, and so has given none.
+func (e *endpoint) unlessChainLacks(ctx context.Context, hash common.Hash) error {
+	var block *hexutil.Uint64
+	if err := e.read(ctx, callTimeout, &block, "keelhaul_getLegBlock", hash); block == nil && !isOutage(err) {
+		return nil
+	}
+	return refusal.Unavailable.Because("the transaction's early receipt cannot be had now")
 }
 
 // An earlyReceipt has the form of Ethereum's receipt. Its block's hash is zero, since ethers takes no null.

@@ -109,6 +109,10 @@ func (r *Resolver) FatesOfLegs(ctx context.Context, sought common.Hash, s *Searc
 	InParallel(ctx, len(fates), func(ctx context.Context, i int) {
 		leg := &s.Promise.Legs[i]
 		c := r.chain(leg.ChainID)
+		if c.hasLeft() {
+			fates[i] = r.fateAfterRemoval(ctx, sought, s, i)
+			return
+		}
 		var err error
 		if fates[i] = s.recordedFate(i); fates[i] == Unknown {
 			fates[i], _, err = c.fateOfLeg(ctx, leg.TxHash, leg.BlockNumber)
