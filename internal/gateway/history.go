@@ -32,11 +32,12 @@ type history struct {
 	resolver *resolver.Resolver
 	// lostUntilMs is the gateway's method of that name.
 	lostUntilMs func() uint64
+	domain      promise.Domain
 }
 
 // newHistory gives the methods a relay of their own, so that long statements hold up no verdict.
 func (g *gateway) newHistory() history {
-	return history{newRelay(g.node.Net, config.Oracle), g.feed, g.wallets.Resolver, g.lostUntilMs}
+	return history{newRelay(g.node.Net, config.Oracle), g.feed, g.wallets.Resolver, g.lostUntilMs, g.node.Net.Genesis.Domain()}
 }
 
 func (g *gateway) mountHistory(methods jsonrpc.Methods) {
@@ -177,7 +178,7 @@ func (h history) receiptOf(ctx context.Context, found *resolver.Search) *promise
 	if found.Receipt != nil {
 		return found.Receipt
 	}
-	return h.feed.Receipt(ctx, found.Promise, found.Status != resolver.Pending, func(first promise.Sequence, count uint32) []byte {
+	return h.feed.Receipt(ctx, h.domain, found.Promise, found.Status != resolver.Pending, func(first promise.Sequence, count uint32) []byte {
 		var statements hexutil.Bytes
 		// Without the statements, the answer has the bare promise.
 		_ = h.oracles.read(ctx, &statements, "keelhaul_getPromiseLog", hexutil.Uint64(first), hexutil.Uint64(count))

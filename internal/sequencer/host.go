@@ -96,4 +96,5 @@ func (h *nodeHost) Flush(now time.Time) {
 	h.sequencer.Flush(now)
 	h.Streamer.NoteDecided(h.sequencer.publisher.Decided(), h.sequencer.service != nil)
 	h.Streamer.NoteOpen(now, h.sequencer.book)
+	h.Streamer.NoteStatus(h.sequencer.settlement.Status())
 }

@@ -104,6 +104,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		witnesses.topology = t
 	})
 	legrelay.Relay(n.Transport, n.Net)
+	offerRecorded(n.Transport, store.Blocks())
 	raftlog.OfferList(n, func() *raftlog.Replica { return log })
 	queries := query.ForMember(n.Net.Genesis, store)
 

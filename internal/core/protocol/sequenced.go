@@ -37,6 +37,8 @@ type WantSequenced struct {
 	// waits a moment for the verdicts up to the settlement block Height.
 	Sender common.Address `pb:"670"`
 	Height uint64         `pb:"671"`
+	// Renews asks only for FoundReceipt.Kept, with a new signature of the sender's own key.
+	Renews bool `pb:"410"`
 }
 
 // Sequenced holds the wanted batches since the message before. There is one for each Released, if need be with no batch,
@@ -91,9 +93,27 @@ type FoundReceipt struct {
 	Kept  *KeptSignature `pb:"4"`
 	Basis Basis          `pb:"164"` // covers the batches
 
+	// Signers come with Kept. They are the active ones, as far as the sender knows.
+	Signers []common.Address `pb:"410"`
+
 	// A search for a Sender has selected the promises Open in Batches, up to Next. A promise from before LostUntilMs may be lost.
 	// IsPruned then means that the sequencer does not know them all.
 	Open        []promise.Sequence `pb:"670"`
 	Next        promise.Sequence   `pb:"671"`
 	LostUntilMs uint64             `pb:"672"`
+}
+
+// RecordedTransfer takes a batch's statements from a member's record to a sequencer. Its argument is a WantRecorded, and it is one
+// Recorded.
+const RecordedTransfer = "recorded"
+
+// WantRecorded names a batch.
+type WantRecorded struct {
+	First promise.Sequence `pb:"1"`
+	Count uint32           `pb:"2"`
+}
+
+// Recorded has one wire.AppendStatement for each promise of a batch.
+type Recorded struct {
+	Statements []byte `pb:"1"`
 }

@@ -47,7 +47,8 @@ func (f *Feed) lastReceiptIn(batches []protocol.SequencedBatch, want protocol.Wa
 // Receipt returns the receipt of a recorded promise, or nil. If that has left the sequencers' archives, it is rebuilt from the
 // batch's signature, and from statementsOf that batch. A promise that isJudged needs no search of an archive.
 func (f *Feed) Receipt(
-	ctx context.Context, p *promise.Promise, isJudged bool, statementsOf func(first promise.Sequence, count uint32) []byte,
+	ctx context.Context, domain promise.Domain, p *promise.Promise, isJudged bool,
+	statementsOf func(first promise.Sequence, count uint32) []byte,
 ) *promise.Receipt {
 	want := protocol.WantSequenced{From: p.Sequence, End: p.Sequence + 1, TxHash: p.Legs[0].TxHash}
 	found := f.search(ctx, want, isJudged)
@@ -57,13 +58,28 @@ func (f *Feed) Receipt(
 			return rebuild(kept, statementsOf(kept.First, kept.Count))
 		})
 		if nth := uint64(p.Sequence - kept.First); nth < uint64(len(receipts)) {
-			receipt = &receipts[nth]
+			receipt = f.withActiveKey(ctx, domain, &receipts[nth], found.Signers)
 		}
 	}
 	if receipt == nil || receipt.Promise.Hash() != p.Hash() {
 		return nil
 	}
 	return receipt
+}
+
+// withActiveKey returns a receipt that one of the active signers has signed, if a sequencer can give that, and otherwise r.
+func (f *Feed) withActiveKey(ctx context.Context, domain promise.Domain, r *promise.Receipt, active []common.Address) *promise.Receipt {
+	if len(active) == 0 || r.Verify(domain, active) == nil {
+		return r
+	}
+	want := protocol.WantSequenced{From: r.Promise.Sequence, End: r.Promise.Sequence + 1, Renews: true}
+	if found := f.search(ctx, want, true); found.Kept != nil {
+		renewed := *r
+		if renewed.Signature = found.Kept.Signature; renewed.Verify(domain, found.Signers) == nil {
+			return &renewed
+		}
+	}
+	return r
 }
 
 func rebuild(kept *protocol.KeptSignature, statements []byte) ([]promise.Receipt, error) {

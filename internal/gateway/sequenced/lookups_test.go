@@ -52,7 +52,7 @@ func TestManyLookUpsShareFewTransfersAndAvoidAFollowerThatIsCutOff(t *testing.T)
 				receipts, _ := receiptsOf(new(batchAt(first)))
 				for _, r := range receipts {
 					lookUps.Go(func() {
-						if s.Receipt(t.Context(), &r.Promise, false, statementsOf) == nil {
+						if s.Receipt(t.Context(), promise.Domain{}, &r.Promise, false, statementsOf) == nil {
 							t.Errorf("promise %d has no receipt", r.Promise.Sequence)
 						}
 					})
@@ -72,7 +72,7 @@ func TestAFewLookUpsWaitForNothingAndAStreamOfThemMakesFewTransfers(t *testing.T
 		s.with(func() { s.next, s.searchesAtOnce = 251, true })
 		receipts, _ := receiptsOf(new(batchAt(1)))
 		lookUp := func() {
-			if s.Receipt(t.Context(), &receipts[0].Promise, false, nil) == nil {
+			if s.Receipt(t.Context(), promise.Domain{}, &receipts[0].Promise, false, nil) == nil {
 				t.Fatal("the promise has no receipt")
 			}
 		}

@@ -49,6 +49,9 @@ type question struct {
 
 func (q *question) isSettled() bool {
 	found := &q.found
+	if q.want.Renews && len(found.Signers) == 0 { // A sequencer of release 6 gives the old signature, and no signers.
+		return q.ctx.Err() != nil
+	}
 	if found.Kept != nil && (q.takesKept || found.IsPruned) || q.ctx.Err() != nil {
 		return true
 	}

@@ -286,13 +286,6 @@ func (h history) getPromiseLog(_ context.Context, p jsonrpc.Params) (any, error)
 	if count > statementsPerPage {
 		return nil, refusal.Malformed.Because("ask for at most %d statements", statementsPerPage)
 	}
-	statements := hexutil.Bytes{}
-	for count > 0 {
-		body, _, err := h.blocks.Statements(promise.Sequence(first), uint64(count))
-		if err != nil || body.First != promise.Sequence(first) {
-			return statements, err
-		}
-		statements, first, count = append(statements, body.Statements...), first+quantity(body.Count), count-quantity(body.Count)
-	}
-	return statements, nil
+	statements, err := h.blocks.PromiseLog(promise.Sequence(first), uint64(count))
+	return hexutil.Bytes(statements), err
 }

@@ -64,6 +64,18 @@ func (s *Store) Statement(sequence promise.Sequence) (p *promise.Promise, record
 	return p, recordedAt, nil
 }
 
+// PromiseLog returns that many consecutive statements, whichever blocks have them. It ends early at a skipped number.
+func (s *Store) PromiseLog(first promise.Sequence, count uint64) (statements []byte, err error) {
+	for count > 0 {
+		body, _, err := s.Statements(first, count)
+		if err != nil || body.First != first {
+			return statements, err
+		}
+		statements, first, count = append(statements, body.Statements...), first+promise.Sequence(body.Count), count-body.Count
+	}
+	return statements, nil
+}
+
 // SkippedAt returns the block that has skipped a sequence number, for which Statement has found nothing and no error.
 func (s *Store) SkippedAt(sequence promise.Sequence) uint64 {
 	s.mu.RLock()

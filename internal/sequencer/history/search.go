@@ -43,11 +43,17 @@ func (s *Streamer) serveSearches(task *fairqueue.Task, searches []protocol.WantS
 			open := s.open.await(search, deadline)
 			task.Resume()
 			found = s.searchOpen(released, open, search)
+		} else if search.Renews {
+			task.Resume()
+			found = &protocol.FoundReceipt{IsPruned: true, Kept: s.renewer.renew(s.signer.Kept.Find(search.From))}
 		} else {
 			task.Resume()
 			if found = s.search(released, search); !found.IsSearched && search.End == search.From+1 {
 				found.Kept = s.signer.Kept.Find(search.From)
 			}
+		}
+		if found.Kept != nil {
+			found.Signers = s.renewer.activeSigners()
 		}
 		task.Pause()
 		if err := cmp.Or(protobuf.Write(w, found), w.Flush()); err != nil {

@@ -36,6 +36,7 @@ func (s *Streamer) KeepSignatures(n *node.Node) (stop func()) {
 		},
 	}
 	s.signer.Kept = kept
+	s.renewer.members = func() []string { return n.Net.CurrentTopology().Names(config.Settlement) }
 	ctx, cancel := context.WithCancel(context.Background())
 	var writer sync.WaitGroup
 	writer.Go(func() { kept.Run(ctx, n.Logger) })

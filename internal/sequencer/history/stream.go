@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keelhaul/keelhaul/internal/core/protobuf"
@@ -37,7 +38,8 @@ var errNoRelease = errors.New("this sequencer has no leader, is behind it, or ha
 
 // A Streamer serves protocol.SequencedTransfer, off the event loop. publisher.go says when it may sign what.
 type Streamer struct {
-	signer *answer.Signer
+	signer  *answer.Signer
+	renewer renewer
 
 	transfers atomic.Int32
 	latest    atomic.Pointer[publishedRelease]
@@ -65,6 +67,8 @@ func (s *Streamer) Publish(r Release) {
 // NewStreamer returns a streamer that serves the gateways of a transport.
 func NewStreamer(t *transport.Transport, signer *answer.Signer) *Streamer {
 	s := &Streamer{signer: signer}
+	s.renewer.signer, s.renewer.fetch = signer, t.Fetch
+	s.renewer.renewed = lru.NewCache[protocol.KeptSignature, protocol.KeptSignature](keptRenewals)
 	s.latest.Store(&publishedRelease{superseded: make(chan struct{})})
 	s.decided.Store(&publishedRelease{superseded: make(chan struct{})})
 	s.open.latest.Store(&openCopy{superseded: make(chan struct{})})

@@ -162,6 +162,30 @@ func (u *users) judgePenalty(t *ticket) {
 	}
 }
 
+// judgeBacking checks that, with a new promise, no surety of its chains backs more than it holds.
+func (u *users) judgeBacking(sold *ticket) {
+	isOpen := func(leg promise.Leg) bool { return u.chainOf(leg).finalAt[leg.BlockNumber] == 0 }
+	for i, c := range u.chains {
+		if !c.hasSurety || !sold.HasLegOn(c.ChainID) {
+			continue
+		}
+		var backed uint64
+		for _, t := range u.tickets {
+			isPending := u.Height < t.Deadline && slices.ContainsFunc(t.Legs, isOpen)
+			mayBeCharged := slices.Contains(u.unstated, t) && (isPending || u.isBroken(t)) || t.statedAt != 0 && isPending
+			mayBear := func(leg promise.Leg) bool {
+				return leg.ChainID == c.ChainID && (c.HasBroughtState() || isOpen(leg) || u.isMissed(t, leg))
+			}
+			if mayBeCharged && slices.ContainsFunc(t.Legs, mayBear) {
+				backed += t.Penalty.Uint64()
+			}
+		}
+		if held := u.Transit.Chains[i].Surety.Amount.Uint64(); backed > held {
+			u.t.Errorf("with promise %d, the surety of %s backs %d wei, and holds %d", sold.Sequence, c.Name, backed, held)
+		}
+	}
+}
+
 // judgeSureties checks that each surety has repaid no more than its chain has caused, and that together they have repaid all of that.
 func (u *users) judgeSureties(count func(string)) {
 	var least, most, repaid uint64

@@ -92,7 +92,7 @@ func (n *network) chainOf(leg promise.Leg) *chain { return n.chains[leg.ChainID-
 
 // pledge adds to a chain's surety, if it has one. A block can take one operator transaction.
 func (n *network) pledge(c *chain) {
-	if amount := anyOf[uint64](n.random, 1e7, 1e8); c.hasSurety {
+	if amount := anyOf[uint64](n.random, 5e6, 1e7, 5e7); c.hasSurety {
 		n.actions = append(n.actions, n.DepositOf(record.DepositSurety, amount, nil, &record.ChainTerms{Name: c.Name}))
 		c.pledged += amount
 	}

@@ -79,6 +79,7 @@ func (u *users) buy(keys []*ecdsa.PrivateKey, chains []*chain) *ticket {
 	}
 	t.Promise, t.receipt = *p, u.Receipt(p, rulestest.SignerKey)
 	u.tickets, u.unstated = append(u.tickets, t), append(u.unstated, t)
+	u.judgeBacking(t)
 	return t
 }
 
