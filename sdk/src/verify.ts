@@ -16,6 +16,7 @@ import { InvalidReceiptError, MayExpireError } from './errors.js'
 import { headerBaseFee, minGas } from './gas.js'
 import { chainById, longestSlotMs, type Network, type Rollup, sealOf } from './network.js'
 import { blocksAhead, blocksAheadCap, cloneRequest, type Options, type Request, unmetOption } from './options.js'
+import { penaltyRange } from './penalty.js'
 import { hashBatch, hashPromise, maxLegs, parseReceipt, type Receipt, requestId, serializeReceipt } from './receipt.js'
 import { signerOf } from './signer.js'
 
@@ -246,9 +247,9 @@ async function checkTerms(network: Network, receipt: Receipt, request: Request, 
   const beneficiary = request.beneficiary ?? sender ?? (await recoverTransactionAddress({ serializedTransaction }))
   if (!isAddressEqual(beneficiary, promise.beneficiary))
     throw new InvalidReceiptError('request', `its beneficiary is not ${beneficiary}`, receipt)
-  const due = min(fees * network.penaltyMultiple, network.maxPenalty)
-  // If the penalty that the fees buy is not on sale, a request gets a lower one.
-  const least = [baseFees * network.penaltyMultiple, due, network.largePenalty ?? due, request.penalty ?? due].reduce(min)
+  const due = penaltyRange(network, { fees, baseFees }).most
+  // If the penalty that the fees buy is not on sale, a request gets a lower one. unmetOption checks the request's minimum.
+  const least = min(due, penaltyRange(network, { fees, baseFees }, { penalty: request.penalty, minPenalty: 0n }).least)
   const flaw = `its penalty is ${promise.penalty} wei, and should be from ${least} to ${due}`
   if (promise.penalty > due) throw new InvalidReceiptError('penalty', flaw, receipt)
   return promise.penalty < least ? new InvalidReceiptError('penalty', flaw, receipt) : undefined

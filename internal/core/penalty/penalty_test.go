@@ -11,20 +11,17 @@ import (
 
 // Guarantees: G7.
 func TestTheCasesThatTheClientsShare(t *testing.T) {
-	var table struct {
-		Multiple, MaxPenalty, LargePenalty uint64
-		Cases                              []struct {
-			Name                                 string
-			Fees, BaseFees, Penalty, Most, Least uint64
-			MinPenalty                           *uint64
-		}
+	var cases []struct {
+		Name                                 string
+		Fees, BaseFees, Penalty, Most, Least uint64
+		MinPenalty                           *uint64
 	}
 	text, err := os.ReadFile("../../../promise/testdata/penalties.json")
-	if err = cmp.Or(err, json.Unmarshal(text, &table)); err != nil || len(table.Cases) == 0 {
+	if err = cmp.Or(err, json.Unmarshal(text, &cases)); err != nil || len(cases) == 0 {
 		t.Fatalf("the table has no cases: %v", err)
 	}
-	rates := Rates{table.Multiple, uint256.Int{table.MaxPenalty}, uint256.Int{table.LargePenalty}}
-	for _, c := range table.Cases {
+	rates := Rates{Multiple: 10, Max: uint256.Int{1000}, Large: uint256.Int{100}}
+	for _, c := range cases {
 		terms := &Terms{Cap: uint256.Int{c.Penalty}, Min: uint256.Int{*cmp.Or(c.MinPenalty, &c.Penalty)}}
 		most, least := rates.Full(uint256.Int{c.Fees}, terms), rates.Floor(uint256.Int{c.BaseFees}, terms)
 		if most != (uint256.Int{c.Most}) || least != (uint256.Int{c.Least}) {

@@ -87,6 +87,9 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 		a.withdraw() // step 6
 	}
 	if s.Transit != nil {
+		if !a.isBeforeRelease7() {
+			s.Transit.PassOnSureties(s.genesis)
+		}
 		s.Transit.EndWaits(s.genesis, s.Height)
 		s.Transit.EndBlock(s.genesis, s.Ledger, s.ConservesEther())
 	}

@@ -111,3 +111,16 @@ func TestAStolenKeyBindsOnlyForWhatClientsCanHaveAccepted(t *testing.T) {
 		wantCheck(g, g.ClaimOf(g.Promise(10, 132, leg)), false, refusal.ClaimExpired)
 	}
 }
+
+// Guarantees: G51.
+func TestTheSuretyOfAReplacedOperatorGoesToTheNewOne(t *testing.T) {
+	g, ofFerrow := rulestest.SmallGame(t), &record.ChainTerms{Name: "ferrow"}
+	g.EndBlock(g.DepositOf(record.DepositSurety, 300, nil, ofFerrow))
+	g.EndBlock(ordered(g, record.OperatorTx{Kind: record.SetOperator, Signer: rulestest.Bob}, rulestest.OperatorKey, rulestest.BobKey))
+	g.EndBlock(ordered(g, record.OperatorTx{Kind: record.RemoveChain, Chain: ofFerrow}, rulestest.BobKey, nil))
+	g.Body.Actions = append(g.Body.Actions, record.Complete(g.Height))
+	g.EndBlock()
+	if old, next := g.Ledger.Balance(g.Config.Operator), g.Ledger.Balance(rulestest.Bob); !old.IsZero() || next.Uint64() != 300 {
+		t.Errorf("the old key has got %s wei, and the new one %s", &old, &next)
+	}
+}

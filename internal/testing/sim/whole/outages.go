@@ -22,21 +22,32 @@ func (w *world) missLegsInBothWays() {
 	}
 	time.Sleep(time.Duration(5*w.Genesis.SettlementBlockMs) * time.Millisecond) // Settlement now listens for the sequencers.
 	chain, sequencers := nodes{w.money.guaranteed}, w.of(config.Sequencer)
-	untilDeadlines := time.Duration(int64(w.Genesis.GraceBlocks+20)*w.Genesis.SettlementBlockMs) * time.Millisecond
 	cut := w.inject(isolation, chain)
 	w.users.hurry()
 	time.Sleep(w.Tuning.LagLimit / 2)       // The chain still gets promises.
 	death := w.inject(powerCut, sequencers) // After a kill, their machines would still send the legs.
 	w.heal(cut)
-	time.Sleep(untilDeadlines)
+	time.Sleep(w.untilDeadlines())
 	w.heal(death)
 	if !w.settle() {
 		return
 	}
 	w.rest()
-	time.Sleep(failoverGap) // The outage then excuses nothing.
-	halt := w.inject(isolation, chain)
-	time.Sleep(untilDeadlines)
+	w.haltGuaranteedChain()
+}
+
+// untilDeadlines returns a time after which every open promise is due.
+func (w *world) untilDeadlines() time.Duration {
+	return time.Duration(int64(w.Genesis.GraceBlocks+20)*w.Genesis.SettlementBlockMs) * time.Millisecond
+}
+
+// haltGuaranteedChain makes a chain miss legs that its surety must repay.
+func (w *world) haltGuaranteedChain() {
+	time.Sleep(failoverGap) // No outage then excuses anything.
+	w.users.hurry()
+	time.Sleep(deliveryTime)
+	halt := w.inject(isolation, nodes{w.money.guaranteed})
+	time.Sleep(w.untilDeadlines())
 	w.heal(halt)
 }
 

@@ -46,7 +46,7 @@ func (w *world) cutAChainBeforeADeath() {
 	w.users.hurry()
 	time.Sleep(w.Tuning.LagLimit + time.Second)
 	death := w.inject(powerCut, w.of(config.Sequencer))
-	time.Sleep(time.Duration(int64(w.Genesis.GraceBlocks+20)*w.Genesis.SettlementBlockMs) * time.Millisecond)
+	time.Sleep(w.untilDeadlines())
 	for _, r := range w.users.requests {
 		for i := 0; r.sent >= cut.began && len(r.receipts) > 0 && i < len(r.receipts[0].Promise.Legs); i++ {
 			if leg := r.receipts[0].Promise.Legs[i]; leg.ChainID == chain.chainID() {

@@ -42,6 +42,12 @@ func (w *world) play() {
 		return
 	}
 	w.startPayouts()
+	if w.money.guaranteed != nil && !w.isPinned && w.standbys == 0 && anyOf(true, false) {
+		if w.haltGuaranteedChain(); !w.settle() {
+			return
+		}
+		w.rest()
+	}
 	if w.changesReplicas {
 		if w.changeReplicas(); !w.settle() {
 			return

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -27,6 +28,10 @@ func (u *users) payOnTerms(sender *user, legs nodes) {
 	u.limit(r)
 	r.limits.Beneficiary = anyOf(u.all...).address
 	r.limits.Penalty = anyOf(0, hexutil.Uint64(1+rand.N(u.penaltyOf(r).Uint64())))
+	// The lower the minimum, the more a report of a split may gain. Release 6 refuses one of zero.
+	if least := anyOf[hexutil.Uint64](0, 1); rand.N(2) == 0 && (least > 0 || u.Genesis.FirstRelease() >= genesis.Release7) {
+		r.limits.MinPenalty = &least
+	}
 	r = u.bind(r)
 	if rand.N(2) == 0 {
 		_ = u.send(u.hijack(r), u.anyGateway()) // send judges the answer.
@@ -63,6 +68,9 @@ func (u *users) quote(r *request) bool {
 func (u *users) bind(r *request) *request {
 	bundle := promise.Bundle{Beneficiary: r.beneficiary(), ExpiresAtMs: uint64(r.limits.ExpiresAtMs)}
 	bundle.MinPenalty = *bundle.Penalty.SetUint64(uint64(r.limits.Penalty))
+	if least := r.limits.MinPenalty; least != nil {
+		bundle.MinPenalty.SetUint64(uint64(*least))
+	}
 	withKey := func(tx *types.Transaction, key common.Hash) types.TxData {
 		return &types.DynamicFeeTx{
 			ChainID: tx.ChainId(), Nonce: tx.Nonce(), GasFeeCap: tx.GasFeeCap(), To: tx.To(), Value: tx.Value(), Data: tx.Data(),

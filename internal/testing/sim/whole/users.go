@@ -139,11 +139,12 @@ type promiseParameter struct {
 type limits struct {
 	MaxBlocksAhead hexutil.Uint64 `json:"maxBlocksAhead,omitempty"`
 
-	Blocks      []blockLimit   `json:"blocks,omitempty"`
-	ExpiresAtMs hexutil.Uint64 `json:"expiresAtMs,omitempty"`
-	Penalty     hexutil.Uint64 `json:"penalty,omitempty"`
-	Beneficiary common.Address `json:"beneficiary,omitzero"`
-	Salt        common.Hash    `json:"salt,omitzero"`
+	Blocks      []blockLimit    `json:"blocks,omitempty"`
+	ExpiresAtMs hexutil.Uint64  `json:"expiresAtMs,omitempty"`
+	Penalty     hexutil.Uint64  `json:"penalty,omitempty"`
+	MinPenalty  *hexutil.Uint64 `json:"minPenalty,omitempty"`
+	Beneficiary common.Address  `json:"beneficiary,omitzero"`
+	Salt        common.Hash     `json:"salt,omitzero"`
 }
 
 type blockLimit struct {

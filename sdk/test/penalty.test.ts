@@ -1,0 +1,13 @@
+import assert from 'node:assert/strict'
+import { test } from 'node:test'
+import { penaltyRange } from '../src/penalty.js'
+import { readCases } from './support.js'
+
+type Case = { name: string; fees: bigint; baseFees: bigint; penalty?: bigint; minPenalty?: bigint; least: bigint; most: bigint }
+
+const rates = { penaltyMultiple: 10n, maxPenalty: 1000n, largePenalty: 100n }
+
+for (const { name, fees, baseFees, least, most, ...terms } of readCases<Case>('penalties.json'))
+  test(`the range of the penalty with ${name}`, () => {
+    assert.deepEqual(penaltyRange(rates, { fees, baseFees }, terms), { least, most })
+  })
