@@ -139,7 +139,7 @@ func (w *fateWatch) refreshNonce(ctx context.Context, c *Client, use nonceUse) e
 	if winner == (common.Hash{}) && isPruned {
 		others = LegPruned
 	} else if winner == (common.Hash{}) {
-		if err := c.checkHistorySince(ctx, use.chain, w.freeAt[use]); errors.Is(err, errMayBePruned) {
+		if err := c.checkHistorySince(ctx, use, w.freeAt[use]); errors.Is(err, errMayBePruned) {
 			others = LegPruned
 		} else if err != nil {
 			return err

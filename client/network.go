@@ -77,6 +77,8 @@ type Chain struct {
 	// EVM is set if the chain runs contracts. Its blocks then show a base fee of 7 wei, and the rest of BaseFee is paid as a
 	// tip. Unused gas is refunded there, and buys no penalty.
 	EVM bool
+	// BroughtState is set if the chain has joined with a state. It knows nothing of the transactions before that.
+	BroughtState bool
 
 	gaps *[]gap // a pointer, so that chains can be compared
 }
@@ -236,6 +238,7 @@ type describedChain struct {
 	ChainID, GasLimit, BaseFee, OffsetMs, SlotMs hexutil.Uint64
 	Gaps                                         *[]gap
 	FeeRecipient                                 common.Address
+	BroughtState                                 bool
 }
 
 func readChains(described []describedChain) (chains []Chain) {
@@ -243,6 +246,7 @@ func readChains(described []describedChain) (chains []Chain) {
 		chains = append(chains, Chain{
 			Name: c.Name, ChainID: uint64(c.ChainID), GasLimit: uint64(c.GasLimit), BaseFee: uint64(c.BaseFee),
 			Offset: millis(c.OffsetMs), gaps: c.Gaps, Slot: millis(c.SlotMs), FeeRecipient: c.FeeRecipient, EVM: c.Engine == genesis.EVM,
+			BroughtState: c.BroughtState,
 		})
 	}
 	return chains

@@ -33,6 +33,8 @@ type contest struct {
 	Winner          Winner
 	Originals       []LegFate
 	Reason          Reason
+	// BroughtNonces, unless it is nil, is the sender's nonce in the state with which the chain has joined.
+	BroughtNonces *uint64
 
 	mu        sync.Mutex
 	originals []*types.Transaction
@@ -74,7 +76,10 @@ func (c *contest) promise(p jsonrpc.Params) (any, error) {
 }
 
 // finalNonce counts the nonces that are used.
-func (c *contest) finalNonce(jsonrpc.Params) (any, error) {
+func (c *contest) finalNonce(p jsonrpc.Params) (any, error) {
+	if string(p[1]) == `"0x0"` {
+		return hexutil.Uint64(*c.BroughtNonces), nil
+	}
 	for nonce, user := range c.Nonces {
 		if _, isAdmitted := c.admitted[uint64(nonce)]; user == "free" || user == "new" && !isAdmitted {
 			return hexutil.Uint64(nonce), nil
@@ -143,6 +148,10 @@ func TestAReplacementSaysWhichTransactionsHaveLanded(t *testing.T) {
 					give(0, common.Address{1}, 7, 2e9)
 				}
 				client := clientOf(c.serve(t))
+				joined := *client.Network()
+				joined.Chains = slices.Clone(joined.Chains)
+				joined.Chains[0].BroughtState = c.BroughtNonces != nil
+				client.network.Store(&joined)
 				replace := func() (*Replacement, error) { return client.Cancel(t.Context(), key, c.originals, 0) }
 				if c.Replaces {
 					replace = func() (*Replacement, error) { return client.Replace(t.Context(), key, c.originals, Options{}) }

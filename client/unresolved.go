@@ -187,7 +187,7 @@ func (n *Network) usesNonceTwice(txs []*types.Transaction) bool {
 // isReplaced reports whether another transaction has used the nonce of one of txs in a final block. It returns
 // ErrAlreadyIncluded if one of txs is in a block, and errMayBePruned if one may have been.
 func (c *Client) isReplaced(ctx context.Context, txs []*types.Transaction, firstSent time.Time) (bool, error) {
-	var spentOn []string // the names of the chains on which a nonce is used
+	var spent []nonceUse
 	for i, tx := range txs {
 		use, err := c.Network().nonceOf(tx)
 		if err != nil {
@@ -205,26 +205,35 @@ func (c *Client) isReplaced(ctx context.Context, txs []*types.Transaction, first
 				ErrAlreadyIncluded, i, tx.Hash(), block, use.chain)
 		}
 		if isSpent {
-			spentOn = append(spentOn, use.chain)
+			spent = append(spent, use)
 		}
 	}
-	for _, chain := range spentOn {
-		if err := c.checkHistorySince(ctx, chain, firstSent); err != nil {
+	for _, use := range spent {
+		if err := c.checkHistorySince(ctx, use, firstSent); err != nil {
 			return false, err
 		}
 	}
-	return len(spentOn) > 0, nil
+	return len(spent) > 0, nil
 }
 
-// checkHistorySince returns errMayBePruned unless a chain still holds every block since a moment. A chain answers a
-// look-up of a pruned transaction as if the transaction had never been included.
-func (c *Client) checkHistorySince(ctx context.Context, chain string, moment time.Time) error {
+// checkHistorySince returns errMayBePruned unless a chain still holds every block since a moment that can have used a nonce. A
+// chain answers a look-up of a pruned transaction, or of one from before it joined, as if that had never been included.
+func (c *Client) checkHistorySince(ctx context.Context, use nonceUse, moment time.Time) error {
 	var earliest struct{ Number, Timestamp hexutil.Uint64 }
-	if err := c.gateways.call(ctx, chainRead(chain, "eth_getBlockByNumber"), &earliest, "earliest", false); err != nil {
+	if err := c.gateways.call(ctx, chainRead(use.chain, "eth_getBlockByNumber"), &earliest, "earliest", false); err != nil {
 		return err
 	}
-	if earliest.Number > 1 && time.Unix(int64(earliest.Timestamp), 0).Add(clockMargin).After(moment) {
+	chain, _ := c.Network().Chain(use.chain)
+	switch reachesBack := !time.Unix(int64(earliest.Timestamp), 0).Add(clockMargin).After(moment); {
+	case reachesBack, earliest.Number <= 1 && !chain.BroughtState:
+		return nil
+	case earliest.Number > 1:
 		return errMayBePruned
 	}
-	return nil
+	var first hexutil.Uint64
+	err := c.gateways.call(ctx, chainRead(use.chain, "eth_getTransactionCount"), &first, use.sender, "0x0")
+	if errors.Is(err, ErrPruned) || err == nil && use.nonce < uint64(first) {
+		return errMayBePruned
+	}
+	return err
 }

@@ -154,7 +154,7 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 		fmt.Printf("Added %s. Copy the new %s to every host: the chain gets promises once the others can find its node.\n",
 			c.Name, config.TopologyFile)
 		printInstructions([]config.Node{added})
-		printEngineInstructions(s.Current(), []config.Node{added})
+		printEngineInstructions(s.Current(), s.Nodes, []config.Node{added})
 		return nil
 	}
 	if _, err := devnet.StartNodeAt(ctx, parent.Dir, c.Name); err != nil {

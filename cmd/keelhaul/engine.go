@@ -3,11 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
-	"strconv"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,22 +63,23 @@ func findGeth() (string, error) {
 }
 
 // engineOnHost returns how a node of an EVM chain and its geth run on their host.
-func engineOnHost(n config.Node) pack.Engine {
-	const portOffset = 100 // The nodes' own ports lie within this many of the first.
-	_, port, _ := net.SplitHostPort(n.HTTP)
-	number, _ := strconv.Atoi(port)
-	listen := netip.AddrPortFrom(netip.MustParseAddr(devnet.Loopback), uint16(number+portOffset))
+func engineOnHost(topology *config.Topology, n config.Node) pack.Engine {
+	listen := netip.AddrPortFrom(netip.MustParseAddr(devnet.Loopback), uint16(topology.EnginePort(n)))
 	name := devnet.EngineName(n.Name)
 	args, flags := devnet.EngineArgs(n, hostConfigDir, filepath.Join(hostDataDir, name), listen)
 	nodeArgs := append(devnet.NodeArgs(n, hostConfigDir, filepath.Join(hostDataDir, n.Name)), flags...)
 	return pack.Engine{Name: name, Node: n.Name, Args: args, NodeArgs: nodeArgs}
 }
 
-// printEngineInstructions adds to printInstructions what the nodes of EVM chains need.
-func printEngineInstructions(g *genesis.Genesis, nodes []config.Node) {
+// printEngineInstructions adds to printInstructions what those of some nodes need that belong to EVM chains. all has the
+// network's nodes, with or without those.
+func printEngineInstructions(g *genesis.Genesis, all, nodes []config.Node) {
 	for _, node := range nodes {
+		if !slices.Contains(all, node) {
+			all = append(slices.Clip(all), node)
+		}
 		if devnet.HasEngine(g, node) {
-			engine := engineOnHost(node)
+			engine := engineOnHost(&config.Topology{Nodes: all}, node)
 			fmt.Printf("\n%s runs an EVM, so run `make evm` before `keelhaul pack`. Without systemd, it takes two commands:\n"+
 				"  keelhaul %s\n  keelhaul %s\n", node.Name, strings.Join(engine.Args, " "), strings.Join(engine.NodeArgs, " "))
 		}

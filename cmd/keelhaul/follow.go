@@ -120,6 +120,10 @@ func (c *followChainCmd) show(follower *outsider.Follower) {
 	fmt.Printf("Block %d, %s, is final. %d transactions gave its state, %s.\n", header.Number, hash, follower.Txs, header.StateDigest)
 	for _, address := range c.Account {
 		account := follower.Account(common.Address(address))
+		if account.BroughtCode {
+			fmt.Printf("  %s is a contract that the chain has brought, and the blocks do not say how much ether it has.\n", common.Address(address))
+			continue
+		}
 		if follower.MayBeContract(common.Address(address)) {
 			fmt.Printf("  %s has at most %s wei. It has sent no transaction, and the blocks do not say what a contract spends.\n",
 				common.Address(address), account.Balance.Dec())

@@ -101,7 +101,7 @@ func (c *initCmd) Run(context.Context) error {
 		fmt.Printf("Clients must trust %s, as with SSL_CERT_FILE, until keys/NAME.https.* come from a public authority.\n", config.TrustFile)
 	}
 	printInstructions(nodes)
-	printEngineInstructions(g, nodes)
+	printEngineInstructions(g, nodes, nodes)
 	return nil
 }
 

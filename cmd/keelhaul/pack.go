@@ -55,7 +55,7 @@ func enginesOf(ctx context.Context, network *config.Network, names []string) (en
 			}
 		}
 		if devnet.HasEngine(network.Current(), node) {
-			engine := engineOnHost(node)
+			engine := engineOnHost(&network.Topology, node)
 			if engine.Program, err = findGeth(); err != nil {
 				return nil, err
 			}

@@ -52,7 +52,7 @@ func (c *addStandbyCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if parent.Dir == "" {
 		fmt.Printf("Added %s. Copy the new %s to every host, and to the standby's last.\n", added.Name, config.TopologyFile)
 		printInstructions([]config.Node{added})
-		printEngineInstructions(network.Current(), []config.Node{added})
+		printEngineInstructions(network.Current(), network.Nodes, []config.Node{added})
 		return nil
 	}
 	// A node that lacks the file does no harm, and keelhaul status names it.

@@ -23,6 +23,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain/moving"
 	"github.com/keelhaul/keelhaul/internal/chain/store"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -70,6 +71,7 @@ func TestAChainJoinsAndLeavesWithItsState(t *testing.T) {
 	n.keelhaul("", append(add, "--import", dump, "--state-root", root.Hex())...)
 	n.keelhaul("", "collateral", "deposit", "3", "--key", banker.hex, "--from", "tallis", "--surety", "skerry")
 	n.count(func() {})
+	n.wantThePastUnknown()
 	n.payAndRefuse(coded)
 	must(t, errors.Join(n.Stop(), os.RemoveAll(devnet.DataDir(n.Dir, "skerry")), os.RemoveAll(devnet.DataDir(n.Dir, devnet.EngineName("skerry")))))
 	must(t, os.RemoveAll(n.Config.ImportDir("skerry"))) // The members have a later state.
@@ -138,6 +140,34 @@ func (n *tally) leaveALiveNetwork() {
 		if _, err := departure.Run(t.Context()); !errors.Is(err, moving.ErrBehind) {
 			t.Errorf("if another block %d is final, leaving ends with %v", number, err)
 		}
+	}
+}
+
+// wantThePastUnknown asks about a payment from before the chain joined, and about the ether of a contract that it has brought.
+func (n *tally) wantThePastUnknown() {
+	t := n.t
+	c, err := client.Dial(t.Context(), n.Gateway(0))
+	must(t, err)
+	for nonce, wanted := range map[uint64]client.LegFate{6: client.LegPruned, 7: client.LegReplaced} {
+		tx := types.MustSignNewTx(n.user.key, types.NewEIP155Signer(big.NewInt(7007)), &types.LegacyTx{Nonce: nonce, To: &n.user.address, Gas: 21_000, GasPrice: big.NewInt(1e9)})
+		harness.Eventually(t, "the fate of a payment is known", func() error {
+			fates, err := c.Fates(t.Context(), []*types.Transaction{tx})
+			if err == nil && fates[0] == client.LegOpen {
+				return errors.New("it is open")
+			} else if err == nil && fates[0] != wanted {
+				t.Fatalf("the nonce %d has the fate %s", nonce, fates[0])
+			}
+			return err
+		})
+		raw, _ := tx.MarshalBinary()
+		err := jsonrpc.Call(t.Context(), n.Gateway(0)+"/chain/"+n.chain, nil, "eth_sendRawTransaction", hexutil.Bytes(raw))
+		if errors.Is(err, refusal.NonceTooLow) != (wanted == client.LegReplaced) {
+			t.Errorf("a repeat with the nonce %d gets %v", nonce, err)
+		}
+	}
+	output, err := harness.Command(t, harness.Binary, "follow", "chain", n.chain, "--url", n.Gateway(0), "--once", "--account", n.contract.Hex()).CombinedOutput()
+	if err != nil || !strings.Contains(string(output), "do not say how much ether") {
+		t.Errorf("follow chain says %s, and %v", output, err)
 	}
 }
 

@@ -146,14 +146,7 @@ func TestAChainThatHasPrunedKeepsItsContracts(t *testing.T) {
 	}
 	n.count(func() {})
 	wantPruned()
-	for _, member := range n.Config.Names(config.Settlement) {
-		harness.Eventually(t, member+" prunes its copy", func() error {
-			if first := blockstore.ReadFirstKept(disk.OS, copies.Dir(devnet.DataDir(n.Dir, member), "quay")); first <= creation.BlockNumber {
-				return fmt.Errorf("it keeps block %d", first)
-			}
-			return nil
-		})
-	}
+	n.awaitPrunedCopies(creation.BlockNumber)
 	engine := devnet.EngineName("quay")
 	n.count(func() { n.wipe(engine) })
 	n.count(func() { n.wipe("quay", engine) })
@@ -164,7 +157,8 @@ func TestAChainThatHasPrunedKeepsItsContracts(t *testing.T) {
 	n.leave(filepath.Join(devnet.DataDir(n.Dir, "settlement-1"), "copies", "quay"))
 }
 
-// TestAnArchiveNodePrunesNothing also takes the disk of its engine, which must then execute every block again.
+// TestAnArchiveNodePrunesNothing also takes the disk of its engine, which must then execute every block again, and then
+// that of its node too.
 func TestAnArchiveNodePrunesNothing(t *testing.T) {
 	t.Parallel()
 	n := startTally(t, func(u *config.Tuning) { u.RetainFor = 2 * time.Second })
@@ -182,22 +176,55 @@ func TestAnArchiveNodePrunesNothing(t *testing.T) {
 	must(t, restart(t.Context()))
 
 	creation := n.send(factory, tallyFactoryInput, func() {})
-	harness.Eventually(t, "the node has a later copy of the state", func() error {
-		state := copies.NewStateFile(disk.OS, node.DataDir)
-		if err := state.Load(); err != nil || state.Block().Number > creation.BlockNumber {
-			return err
-		}
-		return errors.New("it has none")
-	})
+	n.awaitCopyAfter(creation.BlockNumber)
 	n.count(func() { n.wipe(devnet.EngineName("quay")) })
-	harness.Eventually(t, "the first state and receipt can be read", func() error {
-		var count common.Hash
-		var receipt struct{ Status hexutil.Uint64 }
-		err := errors.Join(jsonrpc.Call(t.Context(), quayURL(n.Network), &receipt, "eth_getTransactionReceipt", creation.TxHash),
-			jsonrpc.Call(t.Context(), quayURL(n.Network), &count, "eth_getStorageAt", n.contract, "0x0", hexutil.Uint64(creation.BlockNumber)))
-		if errors.Is(err, refusal.Pruned) || err == nil && (receipt.Status != 1 || count != common.Hash{}) {
-			t.Fatalf("the status is %d, the count %s, and the error %v", receipt.Status, count, err)
-		}
-		return err
-	})
+	wantFirstBlock := func() {
+		harness.Eventually(t, "the first state, receipt and logs can be read", func() error {
+			var count common.Hash
+			var receipt struct{ Status hexutil.Uint64 }
+			var legBlock hexutil.Uint64
+			url, at := quayURL(n.Network), hexutil.Uint64(creation.BlockNumber)
+			err := errors.Join(jsonrpc.Call(t.Context(), url, &receipt, "eth_getTransactionReceipt", creation.TxHash),
+				jsonrpc.Call(t.Context(), url, &count, "eth_getStorageAt", n.contract, "0x0", at),
+				jsonrpc.Call(t.Context(), url, new([]any), "eth_getLogs", map[string]any{"fromBlock": at}),
+				jsonrpc.Call(t.Context(), node.URL, &legBlock, "keelhaul_getLegBlock", creation.TxHash))
+			if errors.Is(err, refusal.Pruned) || err == nil && (receipt.Status != 1 || count != common.Hash{} || legBlock != at) {
+				t.Fatalf("the status is %d, the count %s, the leg's block %d, and the error %v", receipt.Status, count, legBlock, err)
+			}
+			return err
+		})
+	}
+	wantFirstBlock()
+	n.count(func() { n.wipe("quay", devnet.EngineName("quay")) })
+	wantFirstBlock()
+	_, err = os.Stat(filepath.Join(node.DataDir, "chain-archive"))
+	must(t, err)
+}
+
+func TestAnArchiveThatBeginsAfterPruningKeepsItsFirstState(t *testing.T) {
+	t.Parallel()
+	n := startTally(t, func(u *config.Tuning) { u.RetainFor = 2 * time.Second })
+	n.awaitPrunedCopies(n.send(factory, tallyFactoryInput, func() {}).BlockNumber)
+	must(t, os.WriteFile(filepath.Join(n.Config.Dir, "quay.archive"), nil, 0o644))
+	n.count(func() { n.wipe("quay", devnet.EngineName("quay")) })
+	later := n.send(n.contract, nil, func() {})
+	n.calls++
+	n.awaitCopyAfter(later.BlockNumber)
+	n.count(func() { n.wipe(devnet.EngineName("quay")) })
+	var receipt struct{ Status hexutil.Uint64 }
+	if must(t, jsonrpc.Call(t.Context(), quayURL(n.Network), &receipt, "eth_getTransactionReceipt", later.TxHash)); receipt.Status != 1 {
+		t.Errorf("a later receipt has the status %d", receipt.Status)
+	}
+}
+
+// awaitPrunedCopies waits until no member has a block.
+func (n *tally) awaitPrunedCopies(block promise.BlockNumber) {
+	for _, member := range n.Config.Names(config.Settlement) {
+		harness.Eventually(n.t, member+" prunes its copy", func() error {
+			if first := blockstore.ReadFirstKept(disk.OS, copies.Dir(devnet.DataDir(n.Dir, member), "quay")); first <= block {
+				return fmt.Errorf("it keeps block %d", first)
+			}
+			return nil
+		})
+	}
 }

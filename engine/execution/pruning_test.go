@@ -87,6 +87,17 @@ func TestOldStatesAndBlocksArePrunedAndAllOthersStayWhole(t *testing.T) {
 	must(r.judge.InsertChain(types.Blocks{r.chain.GetBlockByNumber(kept.States + 1)}))
 }
 
+func TestTheStateOfTheFinalBlockOutlastsAnOutageOfSettlement(t *testing.T) {
+	r := newRig(t)
+	creation, contract := r.run(clock)
+	r.seal(r.block(1, creation))
+	r.retain = engineapi.Retention{SpareBytes: 1, FinalEnd: 2}
+	r.sealUntil(contract, func() bool { return r.head() > 3*engineapi.KeptStates })
+	want(t, "the first state", r.pruner.Kept().States, 0)
+	r.retain.FinalEnd = r.head()
+	r.sealUntil(contract, func() bool { return r.pruner.Kept().States > 0 })
+}
+
 func TestACycleEndsIfItsBaseIsReplaced(t *testing.T) {
 	r := newRig(t)
 	creation, contract := r.run(clock)

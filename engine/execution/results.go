@@ -113,10 +113,10 @@ func (o *outcome) encode() json.RawMessage {
 	r := api.LegResult{Stage: "pending", Status: hexutil.Uint64(o.receipt.Status), GasUsed: hexutil.Uint64(o.receipt.GasUsed), Logs: []api.PendingLog{}}
 	r.Type, r.From, r.To, r.CumulativeGasUsed = hexutil.Uint64(o.tx.Type()), o.leg.From, o.tx.To(), hexutil.Uint64(o.receipt.CumulativeGasUsed)
 	r.EffectiveGasPrice = (*hexutil.Big)(o.gasPrice.ToBig())
-	const logBytes = 600 // in JSON, without its data
+	const logBytes, topicBytes = 280, 69 // in JSON, without the data
 	bytes := 2 * o.revertBytes
 	for _, log := range o.receipt.Logs {
-		if bytes += logBytes + 2*len(log.Data); bytes <= api.MaxResultBytes {
+		if bytes += logBytes + topicBytes*len(log.Topics) + 2*len(log.Data); bytes <= api.MaxResultBytes {
 			r.Logs = append(r.Logs, api.PendingLogOf(log))
 		}
 	}

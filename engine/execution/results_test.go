@@ -95,3 +95,16 @@ func TestALegWithVeryLongLogsGetsNoResult(t *testing.T) {
 	r.feed(r.block(1, leg))
 	want(t, "the result", r.result(r.block(1, leg), 0), "none")
 }
+
+func TestALegWithManySmallLogsGetsItsResult(t *testing.T) {
+	r := newRig(t)
+	r.certain = 1
+	for count, isGiven := range map[int]bool{170: true, 190: false} {
+		leg, _ := r.run(fmt.Sprintf("60%02x", count) + "5b805f5fa1" + "6001900380600257")
+		b := r.block(r.head()+1, leg)
+		r.feed(b)
+		result := r.result(b, 0)
+		want(t, "whether it has a result within the bound", result != "none" && len(result) <= api.MaxResultBytes, isGiven)
+		r.seal(b)
+	}
+}

@@ -3,6 +3,8 @@ package chain
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	"github.com/keelhaul/keelhaul/internal/chain/store"
@@ -20,10 +22,24 @@ func checkEngine(n *node.Node, chain int, hasGeth bool) error {
 	return nil
 }
 
-// keepArchive marks a node's directory as an archive's again, if its engine's has that mark.
+// archiveSuffix follows a node's name in that of an empty file in the configuration, which makes the node an archive.
+const archiveSuffix = ".archive"
+
+// keepArchive lets an archive outlast its disks. If any of its directory, its engine's and the configuration marks it as one, all do.
 func keepArchive(n *node.Node, client *geth.Client) error {
-	if client != nil && client.IsOfArchive() {
-		return store.KeepForGood(n.DataDir)
+	if client == nil {
+		return nil
+	}
+	mark := filepath.Join(n.Net.Dir, n.Name+archiveSuffix)
+	if _, err := os.Stat(mark); err == nil || client.IsOfArchive() {
+		if err := store.KeepForGood(n.DataDir); err != nil {
+			return err
+		}
+	}
+	if _, err := os.Stat(mark); err != nil && store.IsKeptForGood(n.DataDir) {
+		if err := os.WriteFile(mark, nil, 0o644); err != nil {
+			n.Logger.Warn("create this empty file, or the loss of the host's data ends its archive", "file", mark, "error", err)
+		}
 	}
 	return nil
 }

@@ -61,10 +61,11 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 	runEngine := p.attachEngine(client)
 	rpc.Register(n.Mux, rpc.Source{
 		Rules: p.rules, CurrentRules: n.Net.Current, Chain: p.Chain, OnLoop: n.PublicCall, Published: p.published.Load,
-		History: store.History, CheckpointPath: store.CheckpointPath(), Engine: p.engine,
+		History: store.History, CheckpointPath: store.CheckpointPath(), Engine: p.engine, AskTwin: p.twinAsker(),
 	})
 	serving, stopServing := context.WithCancel(context.Background())
 	store.OfferTransfers(serving)
+	p.offerFirstBlock()
 	stop := store.Start()
 	var engine sync.WaitGroup
 	engine.Go(func() { runEngine(serving) })

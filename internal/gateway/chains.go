@@ -132,6 +132,9 @@ func describeChains(rules *genesis.Genesis) (open, removed []map[string]any) {
 		if c.IsEVM() {
 			described["engine"] = c.Engine
 		}
+		if c.HasBroughtState() {
+			described["broughtState"] = true
+		}
 		if len(c.Gaps) > 0 {
 			described["gaps"] = describeGaps(c.Gaps)
 		}

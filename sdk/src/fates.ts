@@ -17,14 +17,14 @@ const clockMarginMs = 60_000
 export type Fate = 'landed' | 'replaced' | 'open' | 'pruned' | 'missed'
 
 /** What at most one transaction can have in a block. `id` is equal for equal uses. */
-export type NonceUse = { chain: string; sender: Address; nonce: number; id: string }
+export type NonceUse = { chain: string; sender: Address; nonce: number; id: string; mayBeBrought?: boolean }
 
 export async function nonceOf(network: Network, tx: Hex): Promise<NonceUse> {
   const { chainId = 0, nonce = 0 } = parseTransaction(tx)
-  const chain = chainById(network, BigInt(chainId))?.name
+  const { name: chain, broughtState = false } = chainById(network, BigInt(chainId)) ?? {}
   if (chain === undefined) throw new KeelhaulError('unknown_chain', `unknown_chain: a transaction is for chain ${chainId}`)
   const sender = await recoverTransactionAddress({ serializedTransaction: tx as TransactionSerialized })
-  return { chain, sender, nonce, id: `${chainId} ${sender} ${nonce}` }
+  return { chain, sender, nonce, id: `${chainId} ${sender} ${nonce}`, mayBeBrought: broughtState }
 }
 
 /**
@@ -42,11 +42,24 @@ export function blockOf(pool: EndpointPool, chain: string, hash: Hash): Promise<
   return pool.call({ name: 'eth_getTransactionReceipt', path: `chain/${chain}` }, read, hash)
 }
 
-/** Reports whether a chain still has every block since a Unix time. It answers for a pruned transaction as for an unknown one. */
-export function hasHistorySince(pool: EndpointPool, chain: string, sinceMs: number): Promise<boolean> {
-  const reachesBack = (earliest: { number: Hex; timestamp: Hex }) =>
-    parseQuantity(earliest.number) <= 1n || Number(parseQuantity(earliest.timestamp)) * 1000 + clockMarginMs <= sinceMs
-  return pool.call({ name: 'eth_getBlockByNumber', path: `chain/${chain}` }, reachesBack, 'earliest', false)
+/**
+ * Reports whether a chain still has every block since a Unix time that can have used a nonce. It answers for a pruned transaction,
+ * or for one from before it joined, as for an unknown one.
+ */
+export async function hasHistorySince(pool: EndpointPool, use: NonceUse, sinceMs: number): Promise<boolean> {
+  const path = `chain/${use.chain}`
+  const read = (earliest: { number: Hex; timestamp: Hex }) => ({
+    isFirst: parseQuantity(earliest.number) <= 1n,
+    reachesBack: Number(parseQuantity(earliest.timestamp)) * 1000 + clockMarginMs <= sinceMs,
+  })
+  const { isFirst, reachesBack } = await pool.call({ name: 'eth_getBlockByNumber', path }, read, 'earliest', false)
+  if (reachesBack || !isFirst || !use.mayBeBrought) return reachesBack || isFirst
+  try {
+    return await pool.call({ name: 'eth_getTransactionCount', path }, (first) => parseQuantity(first) <= use.nonce, use.sender, '0x0')
+  } catch (error) {
+    if (isForgotten(error)) return false
+    throw error
+  }
 }
 
 /** Returns what the status of a transaction's newest promise says of it. One that has had none has `missed`. */
@@ -119,7 +132,7 @@ export class FateWatch {
       }
     }
     const freeAtMs = this.freeAtMs.get(use.id) ?? 0
-    const isKnown = winner !== undefined || (!isPruned && (await hasHistorySince(this.pool, use.chain, freeAtMs)))
+    const isKnown = winner !== undefined || (!isPruned && (await hasHistorySince(this.pool, use, freeAtMs)))
     for (const rival of rivals) rival.fate = keccak256(rival.tx) === winner ? 'landed' : isKnown ? 'replaced' : 'pruned'
   }
 }

@@ -20,6 +20,8 @@ export type Rollup = {
    * a tip. Unused gas is refunded there, and buys no penalty.
    */
   engine?: 'evm'
+  /** It is set if the chain has joined with a state. It knows nothing of the transactions before that. */
+  broughtState?: boolean
 }
 
 /** A key whose receipts are valid if their deadline is at most `lastDeadline`. */
@@ -69,6 +71,7 @@ const parseRollup = ({ name, chainId, gasLimit, baseFee, offsetMs, slotMs, ...op
   ...(slotMs && { slotMs: BigInt(slotMs) }),
   ...(optional.feeRecipient && { feeRecipient: optional.feeRecipient }),
   ...(optional.engine === 'evm' && { engine: optional.engine }),
+  ...(optional.broughtState && { broughtState: true }),
   ...(optional.gaps && {
     gaps: optional.gaps.map((gap) => ({ beforeBlock: BigInt(gap.beforeBlock), lengthMs: BigInt(gap.lengthMs) })),
   }),

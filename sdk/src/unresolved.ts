@@ -2,7 +2,7 @@
 import { type Hash, type Hex, keccak256, parseTransaction } from 'viem'
 import type { EndpointPool } from './endpoint-pool.js'
 import { isReason, KeelhaulError } from './errors.js'
-import { blockOf, fateInRecord, hasHistorySince, isSpent, nonceOf } from './fates.js'
+import { blockOf, fateInRecord, hasHistorySince, isSpent, nonceOf, type NonceUse } from './fates.js'
 import { chainById, type Network } from './network.js'
 import { haveSameCover, haveSameLimits, type Options, type Request } from './options.js'
 import { maxUnresolved, rulesOutCopies } from './outcome.js'
@@ -158,13 +158,13 @@ async function usesNonceTwice(network: Network, txs: readonly Hex[]): Promise<bo
  * if one of `txs` is in a block, and `MayBePrunedError` if one may have been.
  */
 async function isReplaced({ pool, network }: Lookups, txs: readonly Hex[], firstSentMs: number): Promise<boolean> {
-  const spentOn = new Set<string>() // the chains on which a nonce is used
+  const spent: NonceUse[] = []
   for (const [i, tx] of txs.entries()) {
     const use = await nonceOf(network, tx)
-    if (await isSpent(pool, use)) spentOn.add(use.chain)
+    if (await isSpent(pool, use)) spent.push(use)
     const block = await blockOf(pool, use.chain, keccak256(tx))
     if (block !== null) throw alreadyIncluded(i, keccak256(tx), `block ${block} of ${use.chain}`)
   }
-  for (const chain of spentOn) if (!(await hasHistorySince(pool, chain, firstSentMs))) throw new MayBePrunedError()
-  return spentOn.size > 0
+  for (const use of spent) if (!(await hasHistorySince(pool, use, firstSentMs))) throw new MayBePrunedError()
+  return spent.length > 0
 }

@@ -19,6 +19,8 @@ type Case = {
   winner: Winner
   originals: Fate[]
   reason?: string
+  /** It is the sender's nonce in the state with which the chain has joined, if it has. */
+  broughtNonces?: number
 }
 
 const chainId = domain.chainId + 1n
@@ -40,6 +42,7 @@ function play(c: Case, originals: Hex[]) {
   const landed = (user: string, nonce: number) =>
     ({ original: keccak256(originals[nonce] as Hex), new: admitted.get(nonce), earlier: last, copy: last })[user]
   return {
+    keelhaul_network: () => ({ ...network, chains: network.chains.map((chain) => ({ ...chain, broughtState: c.broughtNonces !== undefined })) }),
     keelhaul_slots: () => [],
     keelhaul_promise: ({ txs }: { txs: Hex[] }) => {
       const answer = nextAnswer()
@@ -51,7 +54,7 @@ function play(c: Case, originals: Hex[]) {
       return answer === 'receipt' ? receiptFor(txs) : answer
     },
     keelhaul_getVerdict: () => ({ status: c.breaks ? 'broken' : 'honored', paid: 0n, missedLegs: [], settlementBlock: 90n }),
-    eth_getTransactionCount: () => BigInt([...c.nonces, 'free'].findIndex(isFree)),
+    eth_getTransactionCount: (_: Hex, block: string) => BigInt(block === '0x0' ? (c.broughtNonces ?? 0) : [...c.nonces, 'free'].findIndex(isFree)),
     eth_getTransactionReceipt: (hash: Hash) => {
       if (c.nonces[0] === 'indexed' && hash === last) return 'pruned' // Only the chain's index still has the original.
       return c.nonces.map(landed).includes(hash) ? { blockNumber: 41n } : null

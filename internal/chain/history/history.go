@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 	"github.com/keelhaul/keelhaul/internal/rollup/prunedindex"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -49,8 +50,8 @@ type History struct {
 	// repairedAt is the value of the Store's Losses up to which all have been repaired, as far as the keepers could. It
 	// is nil until the first repair has ended.
 	repairedAt atomic.Pointer[uint64]
-	// lost is nil, or has the blocks that every keeper has denied.
-	lost atomic.Pointer[[]prunedindex.Span]
+	// denied is nil until the first repair.
+	denied atomic.Pointer[copies.Denied]
 }
 
 // openLegs holds the keys of the transactions in the first parts of an unsealed block.
@@ -253,13 +254,16 @@ func (h *History) Block(number promise.BlockNumber) (*Block, error) {
 	return nil, h.explain(number, blockstore.ErrPruned)
 }
 
-// NoteLost replaces the blocks that every keeper has denied.
-func (h *History) NoteLost(spans []prunedindex.Span) { h.lost.Store(&spans) }
+// NoteDenied replaces the blocks that every keeper has denied.
+func (h *History) NoteDenied(denied copies.Denied) { h.denied.Store(&denied) }
 
 // errMissing is the refusal for a block that this node did not prune, and that no repair has brought.
 func (h *History) errMissing(number promise.BlockNumber) error {
 	has := func(s prunedindex.Span) bool { return s.First <= number && number < s.End }
-	if lost := h.lost.Load(); lost != nil && slices.ContainsFunc(*lost, has) {
+	if denied := h.denied.Load(); denied != nil && slices.ContainsFunc(denied.Spans, has) {
+		if number < denied.PrunedBefore { // This disk is an old one, and its own pruning has yet to get here.
+			return h.explain(number, blockstore.ErrPruned)
+		}
 		return refusal.Lost.Because("block %d", number)
 	}
 	return refusal.Unavailable.Because("this node lacks block %d, and could not repair it; a member may still have it", number)

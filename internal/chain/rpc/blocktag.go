@@ -125,11 +125,7 @@ func (a *api) resolve(ctx context.Context, t *blockTag) (number promise.BlockNum
 	case isHead:
 		return head, true, nil
 	case t.name == "earliest":
-		if number, err = a.history.Earliest(); err == nil && a.geth != nil {
-			var inEngine promise.BlockNumber
-			inEngine, err = a.geth.firstKept(ctx)
-			number = max(number, inEngine)
-		}
+		number, err = a.earliest(ctx)
 		return number, err == nil, err
 	case t.hash == nil:
 		isShown, err = a.awaitShown(ctx, t.number)
@@ -163,5 +159,5 @@ func (a *api) shownBlock(ctx context.Context, t *blockTag) (*history.Block, erro
 	if err != nil || !isShown {
 		return nil, err
 	}
-	return a.history.Block(number)
+	return a.sealedBlock(ctx, number)
 }

@@ -65,8 +65,8 @@ func (r *gethReads) searchLogs(ctx context.Context, q logQuery) (apitypes.Filter
 // searchPart searches one dense block, or some blocks up to the next dense one.
 func (s *logSearch) searchPart(ctx context.Context) error {
 	end, sum, mayMatch := s.Next.Block, uint64(0), s.BloomTest()
-	for ; end <= s.to && sum < logsPerPart; end++ {
-		b, err := s.history.Block(end)
+	for began := time.Now(); end <= s.to && sum < logsPerPart && time.Since(began) < maxSearchTime; end++ {
+		b, err := s.sealedBlock(ctx, end)
 		if err != nil {
 			return err
 		}
@@ -138,7 +138,7 @@ func (s *logSearch) searchReceipts(ctx context.Context, b *history.Block, blockT
 	if err != nil {
 		return err
 	}
-	hashes, err := s.history.Hashes(b)
+	hashes, err := s.hashesOf(ctx, b)
 	if err != nil {
 		return err
 	}
@@ -185,7 +185,7 @@ func (r *gethReads) receiptsOf(ctx context.Context, b *history.Block) (receipts 
 	fairqueue.Wait(ctx, func() {
 		all, err = r.client.Receipts(reading, geth.BlockID{Number: hexutil.Uint64(b.Header.Number), Hash: b.Hash})
 	})
-	if err != nil || uint64(len(all)) != b.Positions() {
+	if err != nil {
 		if first, err := r.firstKept(ctx); err == nil && b.Header.Number < first {
 			return nil, refusal.Pruned.Because("block %d", b.Header.Number)
 		}

@@ -14,7 +14,6 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	. "github.com/keelhaul/keelhaul/internal/chain/chaintest"
-	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -23,7 +22,7 @@ import (
 )
 
 // An eagerDisk lets the engine prune all that it can.
-type eagerDisk struct{ geth.Disk }
+type eagerDisk struct{ *fakeDisk }
 
 func (eagerDisk) Retention() engineapi.Retention {
 	return engineapi.Retention{FirstBlock: 1 << 30, SpareBytes: 1}
@@ -63,7 +62,7 @@ func (r *gethReadsRig) sealLog() common.Hash {
 // Guarantees: G42.
 func TestAReadOfWhatTheEngineHasPrunedIsRefused(t *testing.T) {
 	r := newGethReadsRig(t)
-	r.engine.Disk = eagerDisk{}
+	r.engine.Disk = eagerDisk{new(fakeDisk)}
 	first := r.sealLog()
 	r.wantPruned(1, first, false)
 	r.freeze(1)

@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
+	"github.com/keelhaul/keelhaul/internal/chain/history"
 	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -113,12 +114,17 @@ func (r *gethReads) readBlocks(ctx context.Context, first, shown promise.BlockNu
 }
 
 func (r *gethReads) readIf(ctx context.Context, shown promise.BlockNumber, isEnough func(engineapi.Kept) bool, method string, params ...any) (jsonrpc.Encoded, error) {
-	b, err := r.history.Block(shown)
+	b, err := r.sealedBlock(ctx, shown)
 	if err != nil {
 		return nil, err
 	}
+	return r.readOn(ctx, b, isEnough, method, params...)
+}
+
+// readOn calls a method of an engine whose chain has a block.
+func (r *gethReads) readOn(ctx context.Context, b *history.Block, isEnough func(engineapi.Kept) bool, method string, params ...any) (jsonrpc.Encoded, error) {
 	return r.pass(ctx, func() (json.RawMessage, error) {
-		return r.client.Read(ctx, geth.BlockID{Number: hexutil.Uint64(shown), Hash: b.Hash}, isEnough, method, params...)
+		return r.client.Read(ctx, geth.BlockID{Number: hexutil.Uint64(b.Header.Number), Hash: b.Hash}, isEnough, method, params...)
 	})
 }
 

@@ -10,12 +10,15 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	. "github.com/keelhaul/keelhaul/internal/chain/chaintest"
 	"github.com/keelhaul/keelhaul/internal/chain/engine"
+	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
@@ -168,4 +171,38 @@ func TestAnEngineGetsPastAFalseBlock(t *testing.T) {
 			r.wantPruned(4, last, false)
 		})
 	}
+}
+
+// Guarantees: G56.
+func TestEarliestIsTheFirstBlockOfEitherNode(t *testing.T) {
+	r := newRebuildCase(t, false)
+	r.startEngine(t.TempDir())
+	Want(t, "error", r.sealLastAgain(), nil)
+	for name, c := range map[string]struct {
+		twin    *Twin
+		hasTwin bool
+		isOwn   bool
+	}{
+		"no twin": {isOwn: true}, "a twin with all blocks": {&Twin{}, true, false}, "a silent twin": {nil, true, false},
+		"a twin with fewer": {&Twin{First: 5}, true, true},
+	} {
+		r.api.askTwin = func(context.Context) (*Twin, bool) { return c.twin, c.hasTwin }
+		var logs []any
+		err := r.call(&logs, "eth_getLogs", jsonObject{"fromBlock": "earliest"})
+		if c.isOwn && len(logs) != 3 || !c.isOwn && !errors.Is(err, refusal.Pruned) {
+			t.Errorf("with %s, it finds %d logs, and the error is %v", name, len(logs), err)
+		}
+	}
+}
+
+func TestAnArchivesEngineAnswersForTheBlocksThatItsNodeHasLost(t *testing.T) {
+	r := newRebuildCase(t, true)
+	r.api.published = func() *machine.Progress {
+		return &machine.Progress{CaughtUp: true, Shown: 6, Final: 6, ProvenAt: time.Now().Add(time.Hour)}
+	}
+	Want(t, "error", r.api.history.Prune(4), nil)
+	r.wantPruned(2, r.txs[2], false)
+	var logs []any
+	Want(t, "error", r.call(&logs, "eth_getLogs", jsonObject{"fromBlock": "earliest"}), nil)
+	Want(t, "the logs since the earliest block", len(logs), 6)
 }

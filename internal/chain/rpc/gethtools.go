@@ -52,7 +52,7 @@ func (r *gethReads) onState(ctx context.Context, turns *fairqueue.Queue, which *
 	if err != nil {
 		return nil, err
 	}
-	b, err := r.history.Block(number)
+	b, err := r.sealedBlock(ctx, number)
 	if err != nil {
 		return nil, err
 	}

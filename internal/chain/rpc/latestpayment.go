@@ -2,11 +2,13 @@ package rpc
 
 import (
 	"context"
+	"encoding/json"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/chain/machine"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -25,10 +27,20 @@ func (a *api) isLatestPayment(ctx context.Context, p jsonrpc.Params) (any, error
 	err := a.readState(ctx, func(s *machine.State) {
 		isLatest, knowsLatest, final = s.IsLatestPayment(sender, hash), s.KnowsLatestPayment(sender), s.LastFinal()
 	})
-	if err == nil && !isLatest && nonce != nil && a.history.Pruned.HasForgotten() {
+	if err == nil && !isLatest && nonce != nil && (a.history.Pruned.HasForgotten() || a.mayHaveBrought(ctx, sender, uint64(*nonce))) {
 		err = a.checkSpenderIsKnown(ctx, sender, uint64(*nonce), final, knowsLatest)
 	}
 	return isLatest, err
+}
+
+// mayHaveBrought reports whether a nonce may have been spent before the chain joined.
+func (a *api) mayHaveBrought(ctx context.Context, sender common.Address, nonce uint64) bool {
+	if !a.rules.HasBroughtState() {
+		return false
+	}
+	var first hexutil.Uint64
+	result, err := a.geth.read(ctx, 0, "eth_getTransactionCount", sender, "0x0")
+	return err != nil || json.Unmarshal(result, &first) != nil || nonce < uint64(first)
 }
 
 // checkSpenderIsKnown fails with refusal.Pruned unless a nonce is unspent, is that of the sender's latest payment, or was
@@ -36,8 +48,11 @@ func (a *api) isLatestPayment(ctx context.Context, p jsonrpc.Params) (any, error
 func (a *api) checkSpenderIsKnown(ctx context.Context, sender common.Address, nonce uint64, final promise.BlockNumber, knowsLatest bool) error {
 	for depth := promise.BlockNumber(0); ; depth = max(1, 2*depth) {
 		account, err := a.account(ctx, sender, &blockTag{number: final - min(final, depth)})
-		if err != nil || nonce >= account.Nonce || depth == 0 && knowsLatest && nonce+1 == account.Nonce || depth >= final {
+		if err != nil || nonce >= account.Nonce || depth == 0 && knowsLatest && nonce+1 == account.Nonce {
 			return err
+		}
+		if depth >= final {
+			return refusal.Pruned.Saying("the nonce was spent before %s joined this network; ask its old node by which transaction", a.rules.Name)
 		}
 	}
 }

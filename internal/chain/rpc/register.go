@@ -25,13 +25,15 @@ type Source struct {
 	History        *history.History
 	CheckpointPath string
 	Engine         *geth.Engine // nil on a simulated chain
+	// AskTwin returns what the chain's other node has last said, or nil, and whether there is one.
+	AskTwin func(context.Context) (_ *Twin, hasTwin bool)
 }
 
 // Register serves a chain's JSON-RPC, its final blocks and its checkpoint.
 func Register(mux *http.ServeMux, s Source) {
 	a := &api{
 		rules: s.Rules, currentRules: s.CurrentRules, chain: s.Chain, onLoop: s.OnLoop, published: s.Published,
-		history: s.History, showWait: showWait,
+		history: s.History, showWait: showWait, askTwin: s.AskTwin,
 	}
 	methods := a.methods()
 	if s.Engine != nil {

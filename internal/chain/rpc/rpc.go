@@ -34,6 +34,7 @@ type api struct {
 	currentRules   func() *genesis.Genesis             // has the limits of now, which rules may lack
 	showWait       time.Duration                       // the constant showWait, except in tests
 	geth           *gethReads                          // nil on a simulated chain
+	askTwin        func(context.Context) (*Twin, bool) // may be nil
 	filters        apitypes.FilterTable
 	addressIndexes addressIndexCache
 	// patientReads counts the reads that are waiting for all of showWait.
@@ -252,7 +253,7 @@ func (a *api) locate(ctx context.Context, hash common.Hash) (b *history.Block, p
 	if isShown, err := a.awaitShown(ctx, p.Block); !isShown {
 		return nil, 0, err
 	}
-	b, err = a.history.Block(p.Block)
+	b, err = a.sealedBlock(ctx, p.Block)
 	return b, p.Position, err
 }
 

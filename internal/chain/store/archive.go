@@ -28,7 +28,8 @@ func KeepForGood(dir string) error {
 	return disk.WriteFile(filepath.Join(dir, archiveFile), func(io.Writer) error { return nil })
 }
 
-func isArchive(dir string) bool {
+// IsKeptForGood reports whether KeepForGood has marked a data directory.
+func IsKeptForGood(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, archiveFile))
 	return !errors.Is(err, os.ErrNotExist) // Pruning cannot be undone.
 }

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
-	"io"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"sync"
@@ -42,11 +44,25 @@ func readProof[T any](fsys disk.FS, path string) *T {
 		return nil
 	}
 	defer file.Close()
-	stored := new(T)
-	if rlp.NewStream(io.NewSectionReader(file, 0, maxProofBytes), maxProofBytes).Decode(stored) != nil {
+	content := make([]byte, maxProofBytes)
+	n, _ := file.ReadAt(content, 0) // It ends with the file.
+	_, _, rest, err := rlp.Split(content[:n])
+	encoded, stored := content[:n-len(rest)], new(T)
+	if err != nil || rlp.DecodeBytes(encoded, stored) != nil {
+		return nil
+	}
+	if bytes.HasPrefix(rest, []byte(checksumMark)) && !bytes.HasPrefix(rest, checksumOf(encoded)) {
 		return nil
 	}
 	return stored
+}
+
+// checksumMark begins the checksum after a proof, which release 6 neither writes nor reads. Without one, a flipped bit could raise
+// the proof's height, and no true proof would replace it.
+const checksumMark = "crc1"
+
+func checksumOf(encoded []byte) []byte {
+	return binary.BigEndian.AppendUint32([]byte(checksumMark), crc32.ChecksumIEEE(encoded))
 }
 
 // save makes the newest proof durable.
@@ -65,7 +81,7 @@ func (f *proofFile[T]) save() error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(encoded); err == nil {
+	if _, err = file.Write(append(encoded, checksumOf(encoded)...)); err == nil {
 		if err = file.Sync(); err == nil && f.durable == nil {
 			err = disk.OS.SyncDir(filepath.Dir(f.path))
 		}

@@ -2,10 +2,13 @@ package store
 
 import (
 	"errors"
+	"os"
+	"slices"
 	"testing"
 
 	. "github.com/keelhaul/keelhaul/internal/chain/chaintest"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 func TestAChainSavesItsAttestationBeforeItShowsAFinalBlock(t *testing.T) {
@@ -41,4 +44,23 @@ func TestTheVoucherOfTheLastLegsOutlastsARestart(t *testing.T) {
 	defer d.Close()
 	Want(t, "the sequence number", d.Proofs().Voucher.Sequence, 2)
 	Want(t, "the tag", string(d.Proofs().Voucher.Tag), "\x01")
+}
+
+// Guarantees: G24, G35.
+func TestNoFlippedBitChangesAnAttestation(t *testing.T) {
+	r, d := newPrunableStore(t)
+	d.keepIfNewest(&protocol.Attestation{Height: 7})
+	Want(t, "error", errors.Join(d.attestation.save(), d.Close()), nil)
+	content, err := os.ReadFile(d.attestation.path)
+	Want(t, "error", err, nil)
+	for bit := range 8 * len(content) {
+		flipped := slices.Clone(content)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		Want(t, "error", os.WriteFile(d.attestation.path, flipped, 0o600), nil)
+		if a := SavedAttestation(disk.OS, r.dir); a != nil && a.Height != 7 {
+			t.Fatalf("with bit %d flipped, the height is %d", bit, a.Height)
+		}
+	}
+	Want(t, "error", os.WriteFile(d.attestation.path, content[:len(content)-len(checksumOf(nil))], 0o600), nil)
+	Want(t, "the height in a file of release 6", SavedAttestation(disk.OS, r.dir).Height, 7)
 }

@@ -15,7 +15,7 @@ func (d *Store) repairHistory(ctx context.Context, repairer *copies.Repairer) er
 		first = d.History.Kept.Block()
 	}
 	err := repairer.Repair(ctx, first, final)
-	d.History.NoteLost(repairer.Lost())
+	d.History.NoteDenied(repairer.Denied())
 	if err == nil {
 		d.fetchedAt.Store(&losses)
 		err = d.fillIndex(ctx, repairer.Peers())

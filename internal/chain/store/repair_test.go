@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -82,5 +84,37 @@ func TestAChainStopsAskingForBlocksThatEveryMemberHasPruned(t *testing.T) {
 			Want(t, "error", r.disk.repairHistory(t.Context(), repairer), nil)
 		}
 		Want(t, "the questions of the third repair", asked, 0)
+	})
+}
+
+func TestWhatTheMembersHavePrunedIsNotLostToAnOldDisk(t *testing.T) {
+	withCopies(t, func(t *testing.T, r *copiesRig) {
+		r.grow(3)
+		r.checkpoint()
+		old := copyOf(t, r.dir)
+		r.grow(90)
+		r.checkpoint()
+		r.stopChain()
+		r.dir = old
+		r.startChain()
+		Want(t, "error of the rebuild", r.tryRebuild(), nil)
+		Want(t, "error", r.disk.repairHistory(t.Context(), r.repairer), nil)
+		_, err := r.disk.History.Block(10)
+		Want(t, fmt.Sprint("block 10 gives ", err), errors.Is(err, refusal.Pruned), true)
+	})
+}
+
+func TestAKeeperReplacesACheckpointThatRotsUnread(t *testing.T) {
+	withCopies(t, func(t *testing.T, r *copiesRig) {
+		r.grow(3)
+		r.checkpoint()
+		path := filepath.Join(r.copyDirs["l1"], copies.CheckpointFile)
+		whole, err := os.ReadFile(path)
+		Want(t, "error", errors.Join(err, os.WriteFile(path, make([]byte, len(whole)), 0o600)), nil)
+		for range 15 {
+			r.publish()
+		}
+		now, err := os.ReadFile(path)
+		Want(t, "whether the checkpoint is whole again", err == nil && string(now) == string(whole), true)
 	})
 }

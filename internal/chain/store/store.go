@@ -111,7 +111,7 @@ func Open(n *node.Node, chain int) (*Store, *machine.State, error) {
 	}
 	d.Pages = d.newPages()
 	d.state = copies.NewStateFile(disk.OS, n.DataDir)
-	d.isArchive.Store(isArchive(n.DataDir))
+	d.isArchive.Store(IsKeptForGood(n.DataDir))
 	if err := d.state.Load(); err != nil {
 		return nil, nil, err
 	}

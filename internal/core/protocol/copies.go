@@ -35,6 +35,8 @@ const (
 	OldBlocks = "old-blocks"
 	// PrunedBefore names the transfer in which a keeper tells a chain before which block it has pruned its copy.
 	PrunedBefore = "pruned-before"
+	// FirstBlock names the transfer in which a node of an EVM chain tells the other the first block that it serves.
+	FirstBlock = "first-block"
 	// OldestCopied names the transfer in which a keeper tells another the first block of its copy, or 0.
 	OldestCopied = "oldest-copied"
 	// CopiedBefore names the transfer in which a keeper names the last block of its copy before some number.

@@ -90,6 +90,11 @@ func TestAReadOfAnEVMChainAtPendingNamesTheEndOfThePromisedLegs(t *testing.T) {
 		}
 	}
 	expect("pending", "eth_estimateGas", tx)
+	for _, field := range []string{"data", "input", "value", "from"} {
+		expect("pending", "eth_estimateGas", map[string]any{"to": address, field: nil})
+		expect("pending", "eth_call", map[string]any{"to": address, field: nil}, "pending")
+	}
+	expect("pending", "eth_call", map[string]any{"to": address, "value": 7}, "pending") // Only the chain may refuse that.
 	expect("pending", "eth_call", tx, map[string]string{"blockNumber": "pending"})
 	expect("latest", "eth_call", tx)
 }
@@ -137,6 +142,22 @@ func TestAnEstimateWaitsOnlyForEtherThatTheBookLacks(t *testing.T) {
 		tx := map[string]any{"to": common.Address{1}, "value": value, "gasPrice": "0x2"}
 		if err := jsonrpc.Call(t.Context(), url, new(string), "eth_estimateGas", tx); err != nil || isShown.Load() != waits {
 			t.Errorf("with the value %s it has waited: %v, and the error is %v", value, isShown.Load(), err)
+		}
+	}
+}
+
+func TestAnEstimateWithoutAPriceWaitsOnlyForEtherThatIsOnItsWay(t *testing.T) {
+	for balance, waits := range map[string]bool{"0x0": false, "0xffffffffffffffff": true} {
+		var isShown atomic.Bool
+		url := serveEVM(t, map[string]func(jsonrpc.Params) any{
+			"eth_getHeaderByNumber": func(jsonrpc.Params) any { return isShown.Swap(true) },
+			"keelhaul_atPending": func(p jsonrpc.Params) any {
+				return map[string]string{`"eth_getBalance"`: balance, `"eth_estimateGas"`: "0x5208"}[string(p[1])]
+			},
+		})
+		tx := map[string]any{"from": common.Address{2}, "to": common.Address{1}}
+		if err := jsonrpc.Call(t.Context(), url, new(string), "eth_estimateGas", tx); err != nil || isShown.Load() != waits {
+			t.Errorf("with %s wei at pending it has waited: %v, and the error is %v", balance, isShown.Load(), err)
 		}
 	}
 }

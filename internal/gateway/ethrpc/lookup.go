@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -29,7 +30,7 @@ func (e *endpoint) transactionByHash(ctx context.Context, method string, p jsonr
 	var tx *json.RawMessage
 	read := func() error { return e.read(reading, callTimeout, &tx, method, hash) }
 	// The chain has shown the block missed, and the transaction is not in it.
-	for missed := promise.BlockNumber(0); ; {
+	for missed, isPruned := promise.BlockNumber(0), false; ; {
 		if err := read(); err != nil || tx != nil {
 			return tx, err
 		}
@@ -47,15 +48,31 @@ func (e *endpoint) transactionByHash(ctx context.Context, method string, p jsonr
 		case block == 0 && missed == 0:
 			return nil, nil
 		case block == 0:
-			return nil, refusal.PromiseBroken.Because("it was promised for block %d", missed)
+			return nil, e.errMissed(reading, missed, isPruned)
 		}
-		if err := e.AwaitBlock(waiting, block); errors.Is(err, refusal.Lost) {
+		_, err = e.awaitHeader(waiting, block)
+		if isPruned = errors.Is(err, refusal.Pruned); errors.Is(err, refusal.Lost) {
 			return nil, err
-		} else if err != nil {
+		} else if err != nil && !isPruned {
 			return nil, refusal.Unavailable.Because("the transaction is promised for block %d, not shown yet", block)
 		}
 		missed = block
 	}
+}
+
+// errMissed returns the error for a transaction that the chain has not found in its promised block. That proves a miss only if the
+// chain still knows which transactions the block had.
+func (e *endpoint) errMissed(ctx context.Context, block promise.BlockNumber, isPruned bool) error {
+	isIndexed := !isPruned
+	if isPruned {
+		if err := e.read(ctx, callTimeout, &isIndexed, "keelhaul_isIndexedFrom", hexutil.Uint64(block)); err != nil {
+			return err
+		}
+	}
+	if !isIndexed {
+		return refusal.Pruned.Because("it was promised for block %d, and the chain no longer knows which transactions that had", block)
+	}
+	return refusal.PromiseBroken.Because("it was promised for block %d", block)
 }
 
 // promisedBlock returns a block after the given one for which a transaction is or was promised, or 0.

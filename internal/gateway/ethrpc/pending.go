@@ -135,7 +135,7 @@ func namesTag(parameter json.RawMessage, tag string) bool {
 type trial struct {
 	tx struct {
 		From, To                      *common.Address
-		Data, Input                   hexutil.Bytes
+		Data, Input                   *hexutil.Bytes
 		Value, GasPrice, MaxFeePerGas *hexutil.Big
 	}
 	block         json.RawMessage
@@ -144,6 +144,10 @@ type trial struct {
 }
 
 func (t *trial) sender() common.Address { return *cmp.Or(t.tx.From, new(common.Address)) }
+
+func (t *trial) hasData() bool {
+	return len(*cmp.Or(t.tx.Data, new(hexutil.Bytes)))+len(*cmp.Or(t.tx.Input, new(hexutil.Bytes))) > 0
+}
 
 // needsBalance reports whether the sender's true balance matters to the trial.
 func (t *trial) needsBalance() bool {
@@ -166,19 +170,23 @@ func (e *endpoint) trialMethod(name, defaultBlock string) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		t := trial{block: json.RawMessage(strconv.Quote(defaultBlock))}
 		err := p.Bind(&t.tx, new(&t.block), new(&t.overrides), &t.blockOverride)
-		switch isPending := err == nil && namesPending(t.block); {
+		if err != nil && len(p) > 1 && string(p[1]) != "null" { // The chain may be able to read what this gateway cannot.
+			t.block = p[1]
+		}
+		isEstimate := name == "eth_estimateGas" && err == nil
+		switch isPending := len(p) > 0 && namesPending(t.block); {
 		case isPending && e.isEVM():
-			if name == "eth_estimateGas" {
+			if isEstimate {
 				if gas, isKnown := e.estimateBetweenKeys(ctx, &t, p[0]); isKnown {
 					return gas, nil
 				}
 			}
 			result, err := e.relayAtPending(ctx, name, slices.Concat(p[:1], jsonrpc.Params{t.block}, p[min(2, len(p)):]))
-			if err == nil && name == "eth_estimateGas" && t.needsBalance() {
+			if err == nil && isEstimate && (t.needsBalance() || t.tx.From != nil && len(t.overrides) == 0) {
 				err = e.awaitFunds(ctx, &t, result.(jsonrpc.Encoded))
 			}
 			return result, err
-		case !isPending || !t.needsBalance():
+		case !isPending || err != nil || !t.needsBalance():
 			return e.relay(ctx, name, p)
 		}
 		balance, err := e.pendingBalance(ctx, t.sender())
@@ -202,7 +210,11 @@ func (e *endpoint) awaitFunds(ctx context.Context, t *trial, estimate jsonrpc.En
 	if err := json.Unmarshal(estimate, &gas); err != nil {
 		return err
 	}
-	cost := new(big.Int).Mul(gas.ToInt(), cmp.Or(t.tx.MaxFeePerGas, t.tx.GasPrice, new(hexutil.Big)).ToInt())
+	leastPrice := (*hexutil.Big)(new(big.Int).SetUint64(e.genesis.Chains[e.chain].BaseFee))
+	if t.needsBalance() {
+		leastPrice = new(hexutil.Big)
+	}
+	cost := new(big.Int).Mul(gas.ToInt(), cmp.Or(t.tx.MaxFeePerGas, t.tx.GasPrice, leastPrice).ToInt())
 	if cost.Add(cost, cmp.Or(t.tx.Value, new(hexutil.Big)).ToInt()).Sign() == 0 {
 		return nil
 	}
@@ -212,6 +224,13 @@ func (e *endpoint) awaitFunds(ctx context.Context, t *trial, estimate jsonrpc.En
 	promised, err := e.endOfPromised(ctx)
 	if err != nil {
 		return err
+	}
+	if !t.needsBalance() { // Such an estimate, as ethers makes it, succeeds without any ether, so there may be none to wait for.
+		var balance hexutil.Big
+		err := e.read(ctx, callTimeout, &balance, "keelhaul_atPending", promised, "eth_getBalance", []any{t.sender(), "pending"})
+		if err != nil || balance.ToInt().Cmp(cost) < 0 {
+			return nil
+		}
 	}
 	return e.awaitPromisedBlock(ctx, promised)
 }

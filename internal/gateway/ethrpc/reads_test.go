@@ -59,6 +59,8 @@ type readRig struct {
 	asksForLegs atomic.Int64
 	// dropsLegs keeps every transaction out of the chain's blocks.
 	dropsLegs atomic.Bool
+	// isPruned makes the chain refuse every header as pruned, and isIndexed lets it still know their transactions.
+	isPruned, isIndexed atomic.Bool
 	// whileLeaderIsSilent is optional. If it is set, LatestReceipt calls it and fails.
 	whileLeaderIsSilent atomic.Pointer[func()]
 }
@@ -98,6 +100,7 @@ func newReadRig(t *testing.T) *readRig {
 			}
 			return hexutil.Uint64(promisedBlock), nil
 		},
+		"keelhaul_isIndexedFrom":   answer(func() any { return r.isIndexed.Load() }),
 		"keelhaul_isLatestPayment": answer(func() any { return false }),
 		"keelhaul_hasReached": answer(func() any {
 			late := r.lateLeg.Load()
@@ -125,6 +128,9 @@ func newReadRig(t *testing.T) *readRig {
 func (r *readRig) header(_ context.Context, p jsonrpc.Params) (any, error) {
 	if meanwhile := r.beforeHeader.Load(); meanwhile != nil {
 		(*meanwhile)()
+	}
+	if r.isPruned.Load() {
+		return nil, refusal.Pruned
 	}
 	var number hexutil.Uint64
 	if err := p.Bind(&number); err != nil || r.polls.Add(1)%2 == 1 {
@@ -476,6 +482,17 @@ func TestALegOnItsWayToTheChainIsNotDenied(t *testing.T) {
 	block, err := newEndpoint(r.network, 0, r).promisedBlock(t.Context(), unknownToTheLeader, 0)
 	if err != nil || block == 0 {
 		t.Errorf("got block %d, %v", block, err)
+	}
+}
+
+func TestALookUpCallsNoPromiseBrokenBeyondTheChainsIndex(t *testing.T) {
+	for isIndexed, want := range map[bool]error{true: refusal.PromiseBroken, false: refusal.Pruned} {
+		r := newReadRig(t)
+		r.isPruned.Store(true)
+		r.isIndexed.Store(isIndexed)
+		if err := jsonrpc.Call(t.Context(), r.url, nil, "eth_getTransactionByHash", common.Hash{1}); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
 	}
 }
 

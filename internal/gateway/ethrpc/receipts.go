@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -30,6 +31,8 @@ type receiptStream struct {
 	start hexutil.Uint64
 	// block is being read. Of its count transactions, those before next have been given.
 	block, next, count hexutil.Uint64
+	// voids has a bit for each of its void positions. It is nil until a position has had no transaction.
+	voids *big.Int
 	// sought has the named transactions that may yet come, of which block has been asked for the first few.
 	sought []common.Hash
 	asked  int
@@ -55,16 +58,41 @@ func (s *receiptStream) nextOfAll(ctx context.Context) ([]json.RawMessage, error
 	if s.next == s.count {
 		return nil, s.advance(ctx)
 	}
-	var tx struct{ Hash common.Hash }
+	if s.voids != nil && s.voids.Bit(int(s.next)) == 1 {
+		s.next++
+		return nil, nil
+	}
+	var tx *struct{ Hash common.Hash }
 	if err := s.readInTurn(ctx, &tx, "eth_getTransactionByBlockNumberAndIndex", s.block, s.next); err != nil {
 		return nil, err
 	}
-	results, block, err := s.receiptOf(ctx, tx.Hash)
-	if err == nil && block != s.block {
-		err = refusal.Unavailable.Because("a receipt of block %d cannot be read now", uint64(s.block))
+	if tx == nil && s.voids == nil {
+		return nil, s.findVoids(ctx)
 	}
-	s.next++
-	return results, err
+	if tx != nil {
+		results, block, err := s.receiptOf(ctx, tx.Hash)
+		if err != nil || block == s.block {
+			s.next++
+			return results, err
+		}
+	}
+	fairqueue.Wait(ctx, func() { rpcclient.Sleep(ctx, minPollInterval) }) // The chain's other node has answered, and is behind.
+	return nil, ctx.Err()
+}
+
+// findVoids notes the block's void positions, unless a node answers that is behind.
+func (s *receiptStream) findVoids(ctx context.Context) error {
+	var block *struct{ Transactions []common.Hash }
+	if err := s.readInTurn(ctx, &block, "eth_getBlockByNumber", s.block, false); err != nil || block == nil {
+		return err
+	}
+	s.voids = new(big.Int)
+	for position, hash := range block.Transactions {
+		if hash == (common.Hash{}) {
+			s.voids.SetBit(s.voids, position, 1)
+		}
+	}
+	return nil
 }
 
 func (s *receiptStream) nextSought(ctx context.Context) ([]json.RawMessage, error) {
@@ -75,8 +103,8 @@ func (s *receiptStream) nextSought(ctx context.Context) ([]json.RawMessage, erro
 		return nil, s.advance(ctx)
 	}
 	results, block, err := s.receiptOf(ctx, s.sought[s.asked])
-	if errors.Is(err, refusal.Pruned) { // It is older than the stream, unless the stream's own block is pruned by now.
-		s.sought = slices.Delete(s.sought, s.asked, s.asked+1)
+	if errors.Is(err, refusal.Pruned) { // Either it is older than the stream, or the chain's index has a gap, and it may yet land.
+		s.asked++
 		_, err = s.awaitHeader(ctx, promise.BlockNumber(s.block))
 		return nil, err
 	}
@@ -93,7 +121,7 @@ func (s *receiptStream) nextSought(ctx context.Context) ([]json.RawMessage, erro
 
 // advance waits for the next block.
 func (s *receiptStream) advance(ctx context.Context) error {
-	s.block, s.next, s.asked = s.block+1, 0, 0
+	s.block, s.next, s.asked, s.voids = s.block+1, 0, 0, nil
 	_, err := s.awaitHeader(ctx, promise.BlockNumber(s.block))
 	for err == nil {
 		var count *hexutil.Uint64 // It is nil if the chain's other node answers, and is behind.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,6 +61,41 @@ func TestReceiptsCanBeSubscribedTo(t *testing.T) {
 		if !slices.Equal(got, c.want) {
 			t.Errorf("got %x and %v, want %x", got, err, c.want)
 		}
+	}
+}
+
+func TestASubscriptionToReceiptsOutlastsAVoidPositionAndANodeThatIsBehind(t *testing.T) {
+	hashes := []common.Hash{{1}, {}, {3}, {4}}
+	var askedForTx, askedForReceipt atomic.Bool
+	url := serveEVM(t, map[string]func(jsonrpc.Params) any{
+		"eth_blockNumber":                      func(jsonrpc.Params) any { return "0x1" },
+		"eth_getHeaderByNumber":                func(jsonrpc.Params) any { return json.RawMessage("{}") },
+		"eth_getBlockTransactionCountByNumber": func(jsonrpc.Params) any { return "0x4" },
+		"eth_getBlockByNumber":                 func(jsonrpc.Params) any { return map[string]any{"transactions": hashes} },
+		"eth_getTransactionByBlockNumberAndIndex": func(p jsonrpc.Params) any {
+			var index hexutil.Uint64
+			if err := p.Bind(new(any), &index); err != nil || index == 1 || index == 2 && !askedForTx.Swap(true) {
+				return err
+			}
+			return map[string]any{"hash": hashes[index]}
+		},
+		"eth_getTransactionReceipt": func(p jsonrpc.Params) any {
+			var hash common.Hash
+			if err := p.Bind(&hash); err != nil || hash[0] == 0 || hash[0] == 4 && !askedForReceipt.Swap(true) {
+				return err
+			}
+			return map[string]any{"transactionHash": hash, "blockNumber": "0x2"}
+		},
+	})
+	var got []common.Hash
+	err := rpcclient.Subscribe(t.Context(), url, time.Minute, func(list *fastjson.Value) error {
+		if got = append(got, common.HexToHash(string(list.GetStringBytes("0", "transactionHash")))); len(got) < 3 {
+			return nil
+		}
+		return io.EOF
+	}, "eth_subscribe", "transactionReceipts")
+	if !slices.Equal(got, []common.Hash{{1}, {3}, {4}}) {
+		t.Errorf("got %x and %v", got, err)
 	}
 }
 

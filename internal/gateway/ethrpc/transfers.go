@@ -17,7 +17,7 @@ func (e *endpoint) estimateBetweenKeys(ctx context.Context, t *trial, tx any) (g
 		nonce, err := e.backend.Nonce(ctx, e.chain, *address)
 		return err == nil && nonce > 0
 	}
-	isPlain := t.tx.From != nil && t.tx.To != nil && len(t.tx.Data)+len(t.tx.Input) == 0 && len(t.overrides) == 0 && t.blockOverride == nil
+	isPlain := t.tx.From != nil && t.tx.To != nil && !t.hasData() && len(t.overrides) == 0 && t.blockOverride == nil
 	if !isPlain || !hasSent(t.tx.To) || !hasSent(t.tx.From) {
 		return nil, false
 	}

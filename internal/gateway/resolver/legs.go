@@ -33,7 +33,11 @@ func (r *Resolver) fateOf(ctx context.Context, tx *ethtx.Tx, mayBeOnItsWay bool)
 				stop()
 			}
 		} else if fairqueue.Wait(ctx, func() { <-chainsTurn.Done() }); ctx.Err() == nil {
-			if recorded = r.fateInRecord(ctx, tx.Hash); recorded != Unknown {
+			recorded = r.fateInRecord(ctx, tx.Hash)
+			if c := r.chain(tx.ChainID); recorded == Absent && c.index >= 0 && c.rules.Chains[c.index].HasBroughtState() {
+				recorded = Unknown // It may have landed before its chain joined.
+			}
+			if recorded != Unknown {
 				stop()
 			}
 		}

@@ -27,7 +27,7 @@ func MoveNodeToZone(dir, name, host, zone string, httpPort, peerPort uint16) (mo
 		moved.HTTP = relocate(moved.HTTP, host, httpPort)
 		moved.Peer = relocate(moved.Peer, host, peerPort)
 		nodes := slices.Replace(slices.Clone(n.Nodes), i, i+1, moved)
-		if err := cmp.Or(n.checkAddressesFree(moved), n.setZone(host, zone), n.changeNodes(nodes)); err != nil {
+		if err := cmp.Or(n.checkAddressesFree(moved), n.checkEnginePortsFree(moved), n.setZone(host, zone), n.changeNodes(nodes)); err != nil {
 			return err
 		}
 		if !moved.HTTPS {

@@ -76,7 +76,7 @@ func (n *Network) insertNode(wanted NewNode) (Node, error) {
 		place = slices.Index(n.Nodes, peers[len(peers)-1]) + 1
 	}
 	nodes := slices.Insert(slices.Clone(n.Nodes), place, added)
-	if err := cmp.Or(n.setZone(wanted.Host, wanted.Zone), n.changeNodes(nodes)); err != nil {
+	if err := cmp.Or(n.checkEnginePortsFree(added), n.setZone(wanted.Host, wanted.Zone), n.changeNodes(nodes)); err != nil {
 		return added, err
 	}
 	return added, cmp.Or(n.Topology.Validate(n.Genesis), n.checkAddressesFree(added))

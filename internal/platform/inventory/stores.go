@@ -58,7 +58,7 @@ var (
 	// Configuration may also hold files of the operator's own, which a recovery carries too.
 	Configuration = slices.Concat(
 		public(files(Salvaged, "genesis.json", "network.toml", "chains.json", "inheritance.bin")),
-		public(files(Carried, "*.crt")),
+		public(files(Carried, "*.crt", "*.archive")),
 		files(Carried, "keys", "imports", "notes.json", "joining-*"),
 		files(Remade, "shipped", "*.recovering", "*.before-recovery-*"),
 	)

@@ -17,6 +17,8 @@ import (
 // completeIndex follows a repair of the blocks from first to final, and asks the same peers about the earlier ones.
 func (k *Keeper) completeIndex(ctx context.Context, fetch Fetch, peers []string, first promise.BlockNumber, final blockstore.ID) error {
 	k.repaired.Store(&final)
+	// The copy prunes a moment after the chain, and then makes larger tables of its own blocks than it would get.
+	first = min(first, cmp.Or(k.store.Oldest(), first))
 	return OwnDisk(k.index.Fill(ctx, fetch, peers, first))
 }
 

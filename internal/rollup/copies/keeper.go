@@ -81,7 +81,8 @@ type Keeper struct {
 	isFull     atomic.Bool                   // whether the copy has reached its bound, and takes no more
 	isFed      atomic.Bool                   // whether a feed is open, from a node that has been checked against settlement
 	holding    holding
-	unbroken   unbrokenBlocks // what canRebuild need not look at again; for the goroutine that completes the copy
+	unbroken   unbrokenBlocks                      // what canRebuild need not look at again; for the goroutine that completes the copy
+	rechecks   struct{ checkpoint, state recheck } // for the same goroutine
 	// hasAskedInVain is set while the chain is away, and no other keeper has what the copy lacks.
 	hasAskedInVain atomic.Bool
 }
@@ -125,6 +126,9 @@ func (k *Keeper) Run(ctx context.Context) error {
 		peers.repairer.Check = k.checkBlock
 		peers.postpone()
 		return Repeat(ctx, feedInterval, func(ctx context.Context) error {
+			if err := k.recheckFiles(time.Now()); err != nil {
+				return err
+			}
 			if !k.isFed.Load() {
 				return onlyDiskError(peers.completeIfDue(ctx))
 			}

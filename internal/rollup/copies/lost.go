@@ -36,8 +36,15 @@ func lastBefore(store *blockstore.Store, number promise.BlockNumber) blockstore.
 	return blockstore.ID{}
 }
 
-// Lost returns the blocks that the Store lacked in the last repair, and that every peer then denied.
-func (r *Repairer) Lost() []prunedindex.Span { return r.lost }
+// Denied has the blocks that a Store lacks, and that every peer has denied.
+type Denied struct {
+	Spans []prunedindex.Span
+	// PrunedBefore is the block before which a peer has pruned its own. Only the later ones are lost.
+	PrunedBefore promise.BlockNumber
+}
+
+// Denied returns what the last repair has asked for in vain.
+func (r *Repairer) Denied() Denied { return r.lost }
 
 // noteLost notes the blocks of a hole that every peer denies. after is the Store's last block before it, or 0.
 func (r *Repairer) noteLost(ctx context.Context, after promise.BlockNumber, hole *Hole) {
@@ -53,5 +60,8 @@ func (r *Repairer) noteLost(ctx context.Context, after promise.BlockNumber, hole
 		}
 		after = max(after, held)
 	}
-	r.lost = append(r.lost, prunedindex.Span{First: after + 1, End: hole.Number + 1})
+	r.lost.Spans = append(r.lost.Spans, prunedindex.Span{First: after + 1, End: hole.Number + 1})
+	if len(r.lost.Spans) == 1 {
+		r.lost.PrunedBefore = r.PeersFloor(ctx)
+	}
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
-	"github.com/keelhaul/keelhaul/internal/rollup/prunedindex"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -70,7 +69,7 @@ type Repairer struct {
 	first, last promise.BlockNumber
 	losses      uint64
 	retryAt     time.Time // when to ask again for the holes that it left; zero if there is nothing to ask for
-	lost        []prunedindex.Span
+	lost        Denied
 }
 
 // NewRepairer returns a Repairer for the blocks of a chain with those rules.
@@ -97,7 +96,7 @@ func (r *Repairer) Repair(ctx context.Context, first promise.BlockNumber, last b
 	if losses == r.losses && first >= r.first && !isRetryDue {
 		from = max(first, r.last+1)
 	} else {
-		r.last, r.retryAt, r.lost = 0, time.Time{}, nil
+		r.last, r.retryAt, r.lost = 0, time.Time{}, Denied{}
 	}
 	for next := last; ; {
 		hole, err := r.Fill(ctx, from, next)

@@ -93,7 +93,7 @@ func readFile(fsys disk.FS, path string) (p *Signed, err error) {
 		p, err = readSigned(in)
 		return err
 	})
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) || errors.Is(err, errMalformed) {
+	if errors.Is(err, fs.ErrNotExist) || disk.IsDamage(err) || errors.Is(err, errMalformed) {
 		return nil, nil
 	}
 	return p, err

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -239,6 +240,35 @@ func TestADamagedPageIsFetchedAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An unreadableFS has one file whose sectors give errors.
+type unreadableFS struct {
+	disk.FS
+	path string
+}
+
+type unreadableFile struct{ disk.File }
+
+func (unreadableFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
+func (u unreadableFS) OpenFile(path string, flags int) (disk.File, error) {
+	file, err := u.FS.OpenFile(path, flags)
+	if err == nil && path == u.path {
+		return unreadableFile{file}, nil
+	}
+	return file, err
+}
+
+func TestAnUnreadablePageCountsAsDamaged(t *testing.T) {
+	play(t, func(t *testing.T, n *network, b *book, member *Store) {
+		fsys := memfs.New()
+		n.run(fsys, true).Note(b.write(member, true, 10))
+		synctest.Wait()
+		if damaged, err := Read(unreadableFS{fsys, pathOf(dataDir, 1)}, dataDir, func(*Signed) {}); damaged != 1 || err != nil {
+			t.Errorf("%d pages are damaged, and the error is %v", damaged, err)
+		}
+	})
 }
 
 // Guarantees: G42.

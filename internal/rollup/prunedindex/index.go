@@ -34,7 +34,7 @@ const (
 	minBytes, Unbounded = 16 << 20, math.MaxInt64
 	// fullTables tables of the largest size fill an index.
 	fullTables = 16
-	// A lookup reads each table. So if they are small, an index keeps only one for each bytesPerTable, or minTables.
+	// A lookup reads each table. So an index keeps only one for each bytesPerTable, or minTables.
 	bytesPerTable, minTables = 2560 << 10, 128
 	// maxWantedSpans bounds the gaps that one transfer fills.
 	maxWantedSpans = minTables + 1
@@ -100,16 +100,19 @@ func open(dir, logName string, maxBytes int64, options disk.Options) (*Index, er
 // Close closes the files.
 func (x *Index) Close() error { return x.log.Close() }
 
+// with returns the view with a new table, which replaces those whose blocks it has.
 func (v *view) with(t *storedTable) *view {
-	i := sort.Search(len(v.tables), func(i int) bool { return v.tables[i].First > t.First })
-	return &view{v.horizon, slices.Insert(slices.Clone(v.tables), i, t)}
+	isMerged := func(old *storedTable) bool { return !old.isEmpty() && old.within(t.Span) == old.Span }
+	tables := slices.DeleteFunc(slices.Clone(v.tables), isMerged)
+	i := sort.Search(len(tables), func(i int) bool { return tables[i].First > t.First })
+	return &view{v.horizon, slices.Insert(tables, i, t)}
 }
 
 // within returns the view without the damaged tables, and without the oldest ones beyond the bounds.
 func (v *view) within(maxBytes int64) *view {
 	tables := slices.DeleteFunc(slices.Clone(v.tables), func(t *storedTable) bool { return t.isDamaged.Load() })
-	first, maxTables := len(tables), int(max(minTables, maxBytes/bytesPerTable))
-	for bytes := int64(0); first > max(0, len(tables)-maxTables) && bytes < maxBytes; first-- {
+	first := len(tables)
+	for bytes := int64(0); first > max(0, len(tables)-maxTables(maxBytes)) && bytes < maxBytes; first-- {
 		bytes += int64(tables[first-1].entries) * entryBytes
 	}
 	if first == 0 {
@@ -159,7 +162,11 @@ func (x *Index) Find(hash common.Hash, end promise.BlockNumber) (promise.BlockNu
 			return block, nil, err
 		}
 	}
-	return 0, v.gaps(Span{x.view.Load().horizon, end}), nil // A table may just have been dropped.
+	gaps := v.gaps(Span{0, end})
+	if gaps != nil && x.view.Load() != v { // A table may just have been dropped, or merged.
+		return x.Find(hash, end)
+	}
+	return 0, gaps, nil
 }
 
 // unlessDamage returns the error of a table's read, or else turns the table into a gap.
@@ -187,7 +194,7 @@ func (x *Index) Cover(blocks *blockstore.Store, final Span, floor promise.BlockN
 // makeTables passes take the tables of a span's stored blocks, as far as they begin before floor.
 func (x *Index) makeTables(blocks *blockstore.Store, s Span, floor promise.BlockNumber, take func(*table) error) error {
 	for s.First = max(s.First, cmp.Or(blocks.Oldest(), s.End)); s.First < min(floor, s.End); {
-		t, err := tableOf(blocks, s, int(min(x.maxBytes/fullTables/entryBytes, maxTableEntries)))
+		t, err := tableOf(blocks, s, x.fullEntries())
 		if err == nil && !t.isEmpty() {
 			err = take(t)
 		}
@@ -203,6 +210,14 @@ func (x *Index) makeTables(blocks *blockstore.Store, s Span, floor promise.Block
 func (x *Index) add(t *table) error {
 	x.changing.Lock()
 	defer x.changing.Unlock()
+	if err := x.mergeIfCrowded(); err != nil {
+		return err
+	}
+	return x.store(t)
+}
+
+// store is add for a caller that holds changing.
+func (x *Index) store(t *table) error {
 	if err := x.log.Append(t.encode()); err != nil {
 		return err
 	}
