@@ -100,7 +100,8 @@ var (
 var notMethods = []string{"eth_subscription", "keelhaul_subscription", "eth_getBlockBy", "keelhaul_ready", "rpc.probe", "eth_signTypedData"}
 
 // engineMethods are those that only a chain's node may call, at its engine. No entrance serves them.
-var engineMethods = strings.Fields(`eth_estimateCalls eth_haveCode eth_resultsAfter eth_tryBundle eth_useTool`)
+var engineMethods = strings.Fields(`eth_estimateCalls eth_haveCode eth_haveNonces eth_locate eth_rawReceipts eth_readStored
+	eth_resultsAfter eth_tryBundle eth_useTool`)
 
 func TestEveryMethodAndRouteOfTheSourceIsListed(t *testing.T) {
 	listed := slices.Concat(notMethods, engineMethods)

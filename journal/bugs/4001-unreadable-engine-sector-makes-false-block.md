@@ -10,7 +10,7 @@
   aside, and its node rebuilds it. A seal checks each account and slot that it replaces against the parent's root. A node that cannot repeat a sealed
   block goes on from a copy of a later state, which each node makes once after its start, or which it takes from the database that lies aside. [The
   journal](../engine-rebuilds.md) has the options.
-- **Cost:** SEALCOST A damaged engine of a long chain starts from a copy, and then refuses the earlier blocks as `pruned`, unless it is an archive.
+- **Cost:** A seal also reads each changed value from the tries, beside its writes. A damaged engine of a long chain starts from a copy, and then refuses the earlier blocks as `pruned`, unless it is an archive.
   Its disk holds two databases until it has caught up. A false block that is final stays final.
 - **Test:** `TestEachDamagedSectorOfAnEngineGivesARightAnswerOrAnErrorAndIsRepaired`, `TestASealRefusesAValueThatItsParentDoesNotHave` and
   `TestAnEngineGetsPastAFalseBlock`.
