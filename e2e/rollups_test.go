@@ -142,7 +142,7 @@ func (s *rollupTeam) makeMistakes() {
 	for advice, args := range map[string]string{
 		"no ID is used twice":   "add-chain eighth --chain-id 7007",
 		"no name is used twice": "add-chain seventh --chain-id 7008",
-		"is or was seventh's":   "add-chain seventh --chain-id 7007 --slot-ms 500 --gas-limit 1000000",
+		"another --gas-limit":   "add-chain seventh --chain-id 7007 --slot-ms 500 --gas-limit 2000000",
 		"has been given before": "add-chain sequencer-1 --chain-id 7008",
 		"between 200 and 12000": "add-chain eighth --chain-id 7008 --slot-ms 199",
 		"has no zones":          "add-chain eighth --chain-id 7008 --zone north",
@@ -151,6 +151,7 @@ func (s *rollupTeam) makeMistakes() {
 	} {
 		fails(s.t, advice, s.admin(strings.Fields(args)...)...)
 	}
+	succeeds(s.t, s.admin(strings.Fields("add-chain seventh --chain-id 7007 --slot-ms 500 --gas-limit 1000000")...)...)
 	equal(s.t, "the operator's nonce, with network.toml,", state(), before)
 }
 

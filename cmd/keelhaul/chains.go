@@ -5,11 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/chain/moving"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -135,12 +136,9 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 			return err
 		}
 	}
-	added, hasNode := s.Node(c.Name)
-	lacksOnlyStart := hasNode && parent.Dir != "" && !devnet.HasStarted(parent.Dir, c.Name) && isRegistered(s.Current(), terms)
-	if !lacksOnlyStart {
-		if added, err = s.addChain(ctx, terms, wanted, brought); err != nil {
-			return err
-		}
+	added, err := s.addChain(ctx, terms, wanted, brought)
+	if err != nil {
+		return err
 	}
 	if s.chain(c.Name).Unfunded && brought == nil {
 		fmt.Printf("%s starts without ether. Payouts bring it there, as with keelhaul payout --chain %[1]s.\n", c.Name)
@@ -157,8 +155,10 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 		printEngineInstructions(s.Current(), s.Nodes, []config.Node{added})
 		return nil
 	}
-	if _, err := devnet.StartNodeAt(ctx, parent.Dir, c.Name); err != nil {
-		return err
+	if !devnet.HasStarted(parent.Dir, c.Name) {
+		if _, err := devnet.StartNodeAt(ctx, parent.Dir, c.Name); err != nil {
+			return err
+		}
 	}
 	if err := awaitPromises(ctx, s.Network, c.Name, needsSurety); err != nil {
 		return err
@@ -171,17 +171,21 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	return nil
 }
 
-// addChain registers a chain, unless an interrupted command has done that, and adds its node to the configuration.
+// addChain registers a chain, and adds its node to the configuration, as far as no interrupted command has done that.
 func (s *settlementClient) addChain(
 	ctx context.Context, terms *record.ChainTerms, wanted config.NewNode, brought *moving.Import,
 ) (added config.Node, err error) {
-	if _, hasNode := s.Node(terms.Name); !hasNode && isRegistered(s.Current(), terms) {
+	isRegistered, err := s.isRegistered(terms)
+	added, hasNode := s.Node(terms.Name)
+	switch {
+	case err != nil:
+	case isRegistered && hasNode && !isPlacedAs(added, wanted):
+		err = fmt.Errorf("%s is added already, with its node at %s; keelhaul admin replace moves that", terms.Name, added.HTTP)
+	case isRegistered:
+		fmt.Printf("%s is in the record already.\n", terms.Name)
 		err = s.awaitGateways(ctx)
-	} else {
-		_, err = s.Current().AddChain(terms.Chain(), 0)
-		if err = cmp.Or(err, config.CheckNewNode(s.Dir, wanted)); err == nil {
-			err = s.changeChains(ctx, record.AddChain, terms)
-		}
+	default:
+		err = s.register(ctx, terms, wanted, brought)
 	}
 	if err != nil {
 		return added, err
@@ -189,7 +193,7 @@ func (s *settlementClient) addChain(
 	if err = s.SaveChains(); err == nil && brought != nil {
 		err = brought.Write(s.ImportDir(terms.Name), s.Current(), s.Current().ChainByName(terms.Name))
 	}
-	if err == nil {
+	if err == nil && !hasNode {
 		added, err = config.AddNode(s.Dir, wanted)
 	}
 	if err != nil {
@@ -198,12 +202,52 @@ func (s *settlementClient) addChain(
 	return added, nil
 }
 
-// isRegistered reports whether the network has an open chain with exactly these terms.
-func isRegistered(g *genesis.Genesis, terms *record.ChainTerms) bool {
-	return slices.ContainsFunc(g.Chains, func(c genesis.Chain) bool {
-		c.StartMs, c.Unfunded, c.GuardsVault = 0, c.HasBroughtState(), false
-		return reflect.DeepEqual(c, terms.Chain())
-	})
+// register puts a new chain in the record.
+func (s *settlementClient) register(ctx context.Context, terms *record.ChainTerms, wanted config.NewNode, brought *moving.Import) error {
+	_, err := s.Current().AddChain(terms.Chain(), 0)
+	if err = cmp.Or(err, config.CheckNewNode(s.Dir, wanted)); err == nil && brought != nil {
+		err = awaitTime(ctx, brought.LastTime)
+	}
+	if err != nil {
+		return err
+	}
+	err = s.changeChains(ctx, &record.OperatorTx{Kind: record.AddChain, Chain: terms})
+	if err != nil && !jsonrpc.Inconclusive(err) && registry.Fetch(ctx, s.Network) == nil { // An interrupted run's order may have come first.
+		if isRegistered, _ := s.isRegistered(terms); isRegistered {
+			return s.awaitGateways(ctx)
+		}
+	}
+	return err
+}
+
+// isRegistered reports whether the network has an open chain with these terms. It fails if the one with that name has others.
+func (s *settlementClient) isRegistered(terms *record.ChainTerms) (bool, error) {
+	c, wanted := s.chain(terms.Name), terms.Chain()
+	if c == nil || !c.IsOpen() || s.Genesis.ChainByName(terms.Name) >= 0 && s.Genesis.Succession == nil {
+		return false, nil
+	}
+	for _, term := range []struct {
+		flag   string
+		isSame bool
+	}{
+		{"--chain-id", c.ChainID == wanted.ChainID}, {"--evm", c.Engine == wanted.Engine}, {"--slot-ms", c.SlotMs == wanted.SlotMs},
+		{"--gas-limit", c.GasLimit == wanted.GasLimit}, {"--fee-recipient", c.FeeRecipient == wanted.FeeRecipient},
+		{"--fee-share", c.FeeSharePercent == wanted.FeeSharePercent},
+		{"--import", c.BroughtRoot == wanted.BroughtRoot && c.BroughtDigest == wanted.BroughtDigest},
+	} {
+		if !term.isSame {
+			return false, fmt.Errorf("there is a chain named %s, which has another %s, and no name is used twice", c.Name, term.flag)
+		}
+	}
+	return true, nil
+}
+
+// isPlacedAs reports whether a node has the host, and any ports, that a command names.
+func isPlacedAs(node config.Node, wanted config.NewNode) bool {
+	hasPort := func(address string, port int) bool {
+		return port == 0 || strings.HasSuffix(address, fmt.Sprint(":", port))
+	}
+	return node.Host() == strings.Trim(wanted.Host, "[]") && hasPort(node.HTTP, wanted.HTTPPort) && hasPort(node.Peer, wanted.PeerPort)
 }
 
 // awaitPromises waits until the leader makes promises on a chain or lacks only its surety, and its node answers reads.
@@ -238,7 +282,7 @@ func (c *setChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 		fmt.Printf("%s has the gas limit %d and the fee recipient %s already.\n", c.Name, chain.GasLimit, chain.FeeRecipient)
 		return s.awaitGateways(ctx)
 	}
-	if err := s.changeChains(ctx, record.SetChain, terms); err != nil {
+	if err := s.changeChains(ctx, &record.OperatorTx{Kind: record.SetChain, Chain: terms}); err != nil {
 		return err
 	}
 	chain := s.chain(c.Name)
@@ -301,7 +345,7 @@ func (c *removeChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 func (c *removeChainCmd) closeAndEmpty(ctx context.Context, s *settlementClient) error {
 	if s.Genesis.HasFreeEther() { // No ledger could hold the balances of all addresses.
 		fmt.Printf("This network is for tests, so no balance on %s moves to the ledger.\n", c.Name)
-		return c.close(ctx, s)
+		return c.close(ctx, s, uint256.Int{})
 	}
 	exit := &chainExit{settlementClient: s, name: c.Name, gateways: c.gatewaysOf(s.Network)}
 	exit.keepsState = c.KeepsState || s.chain(c.Name).HasBroughtState()
@@ -313,18 +357,20 @@ func (c *removeChainCmd) closeAndEmpty(ctx context.Context, s *settlementClient)
 	if err := exit.check(ctx); err != nil && !exit.isEmptied(ctx) {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
-	if err := c.close(ctx, s); err != nil {
+	s.recheck = exit.check
+	if err := c.close(ctx, s, exit.bound()); err != nil {
 		return err
 	}
+	s.recheck = nil
 	if err := exit.finish(ctx); err != nil && !exit.isEmptied(ctx) {
 		return fmt.Errorf("%s is closed, and stays until its balances have moved; run this command again: %w", c.Name, err)
 	}
 	return nil
 }
 
-func (c *removeChainCmd) close(ctx context.Context, s *settlementClient) error {
+func (c *removeChainCmd) close(ctx context.Context, s *settlementClient, bound uint256.Int) error {
 	if s.chain(c.Name).IsOpen() {
-		if err := s.changeChains(ctx, record.RemoveChain, &record.ChainTerms{Name: c.Name}); err != nil {
+		if err := s.changeChains(ctx, &record.OperatorTx{Kind: record.RemoveChain, Chain: &record.ChainTerms{Name: c.Name}, Amount: bound}); err != nil {
 			return err
 		}
 	}
@@ -379,10 +425,9 @@ func (s *settlementClient) chain(name string) *genesis.Chain {
 
 // changeChains puts an operator transaction about a chain in the record, fetches the list that results, and waits
 // until clients see it.
-func (s *settlementClient) changeChains(ctx context.Context, kind record.OperatorTxKind, terms *record.ChainTerms) error {
-	tx := &record.OperatorTx{Kind: kind, Chain: terms}
+func (s *settlementClient) changeChains(ctx context.Context, tx *record.OperatorTx) error {
 	err := s.sendNext(ctx, tx)
-	if err != nil && (!jsonrpc.Inconclusive(err) || operatorkey.IsUnsigned(err)) {
+	if err != nil && (!jsonrpc.Inconclusive(err) || operatorkey.IsUnsigned(err) || errors.Is(err, errNotSent)) {
 		return err
 	}
 	if err == nil {

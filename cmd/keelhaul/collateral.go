@@ -197,6 +197,8 @@ type settlementClient struct {
 	members *jsonrpc.HedgedCaller
 	// successor is set by the command that makes that key the operator's.
 	successor *operatorkey.Key
+	// recheck, unless it is nil, repeats a command's checks once a transaction is signed, which may take any time.
+	recheck func(context.Context) error
 }
 
 func (f *settlementFlags) connect() (*settlementClient, error) {
@@ -230,6 +232,8 @@ func (s *settlementClient) sendNext(ctx context.Context, tx *record.OperatorTx) 
 	return s.sendAfter(ctx, &before, tx)
 }
 
+var errNotSent = errors.New("the signed order was not sent")
+
 // sendSigned is sendNext for a transaction that has its nonce.
 func (s *settlementClient) sendSigned(ctx context.Context, tx *record.OperatorTx) error {
 	var before collateral
@@ -242,6 +246,11 @@ func (s *settlementClient) sendSigned(ctx context.Context, tx *record.OperatorTx
 func (s *settlementClient) sendAfter(ctx context.Context, before *collateral, tx *record.OperatorTx) error {
 	if err := s.sign(ctx, before, tx); err != nil {
 		return err
+	}
+	if s.recheck != nil {
+		if err := s.recheck(ctx); err != nil {
+			return fmt.Errorf("%w: %w", errNotSent, err)
+		}
 	}
 	noteOperatorTx(s.Network, tx)
 	err := s.act(ctx, record.RulesOutOperatorTx, nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: tx}).Encode()))

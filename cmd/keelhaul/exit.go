@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/ledger"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
 )
 
@@ -76,8 +77,13 @@ func (e *chainExit) check(ctx context.Context) error {
 		return n.Role == config.ChainRole && node.ChainName() == e.name && n.State != monitor.Down
 	}
 	status, err := e.status(ctx)
-	if err == nil && !e.keepsState && slices.ContainsFunc(overview.Nodes, isUp) {
+	switch {
+	case err != nil || e.keepsState || !slices.ContainsFunc(overview.Nodes, isUp):
+		e.follower = nil
+	case e.follower == nil:
 		err = e.follow(ctx)
+	default:
+		err = e.untilEmptied(ctx, e.follower.Advance)
 	}
 	if err != nil {
 		return err
@@ -85,10 +91,24 @@ func (e *chainExit) check(ctx context.Context) error {
 	return e.checkSince(ctx, status)
 }
 
+// bound returns the Amount of the order that closes the chain: the record keeps it open if it has that much of the ledger's ether.
+func (e *chainExit) bound() (amount uint256.Int) {
+	if !e.keepsState || e.mayAbandon.Gt(&ledger.MaxAmount) {
+		return ledger.MaxAmount
+	}
+	return *amount.AddUint64(&e.mayAbandon, 1)
+}
+
 // checkSince checks the balances of a chain that is not at rest. The follower's block is later than the status, so the
 // supply there may be higher by the payouts in between, and lower by the deposits and withdrawals.
 func (e *chainExit) checkSince(ctx context.Context, earlier *exitStatus) error {
 	now, err := e.status(ctx)
+	if err == nil && e.keepsState {
+		if err = e.checkNothingIsStated(ctx); err == nil {
+			_, err = e.balances(ctx, now)
+		}
+		return err
+	}
 	if err != nil {
 		return err
 	}
@@ -154,7 +174,10 @@ func (e *chainExit) finish(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var sum uint256.Int
+	sum := uint256.Int(status.Returned)
+	if e.keepsState {
+		e.recheck = e.checkNothingIsStated
+	}
 	for _, part := range append(slices.Collect(slices.Chunk(due, balancesPerTx)), nil) {
 		var balances evm.Credits
 		for _, a := range part {
@@ -172,9 +195,23 @@ func (e *chainExit) finish(ctx context.Context) error {
 	if err := e.awaitCredits(ctx); err != nil {
 		return err
 	}
-	fmt.Printf("Moved %d balances, %s ether in all, to the ledger. Their owners spend them with keelhaul payout.\n",
-		len(due), inEther(sum.ToBig()))
+	earlier := ""
+	if status.Returned != (hexutil.U256{}) {
+		earlier = " and those of an earlier run"
+	}
+	fmt.Printf("Moved %d balances%s, %s ether in all, to the ledger. Their owners spend them with keelhaul payout.\n",
+		len(due), earlier, inEther(sum.ToBig()))
 	return nil
+}
+
+// checkNothingIsStated fails if the end of a removal that is to move no balance would move those that another run has stated.
+func (e *chainExit) checkNothingIsStated(ctx context.Context) error {
+	status, err := e.status(ctx)
+	if err == nil && status.Returned != (hexutil.U256{}) && !e.chain(e.name).HasBroughtState() {
+		err = fmt.Errorf("an earlier run has begun to move the balances on %s, and the ledger gets its %s ether in any case; start a node "+
+			"of the chain, and run the command without --keeps-state", e.name, inEther((*uint256.Int)(&status.Returned).ToBig()))
+	}
+	return err
 }
 
 // awaitCredits waits until the ledger has every balance of the emptied chain.

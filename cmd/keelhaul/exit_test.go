@@ -184,3 +184,46 @@ func TestAnInterruptedRemovalCanBeFinished(t *testing.T) {
 		t.Error("the record has refused the command's last transaction")
 	}
 }
+
+func TestAChainThatKeepsItsStateIsNotClosedOnAPayout(t *testing.T) {
+	e := newExit(t, exitStatus{Pending: hexutil.U256{5e18}})
+	e.keepsState, e.mayAbandonContracts = true, true
+	if err := e.checkSince(t.Context(), new(exitStatus)); err == nil || !strings.Contains(err.Error(), "--abandon 5") {
+		t.Errorf("the check ends with %v", err)
+	}
+	if bound := e.bound(); bound.Uint64() != 1 {
+		t.Errorf("the record would let %s wei pass", bound.Dec())
+	}
+}
+
+func TestAChainCannotKeepBalancesThatAreStated(t *testing.T) {
+	e := newExit(t, exitStatus{Returned: hexutil.U256{5}})
+	e.keepsState, e.mayAbandonContracts = true, true
+	if err := e.checkSince(t.Context(), new(exitStatus)); err == nil || !strings.Contains(err.Error(), "without --keeps-state") {
+		t.Errorf("the check ends with %v", err)
+	}
+}
+
+func TestAnOrderIsCheckedAgainOnceItIsSigned(t *testing.T) {
+	server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+		"keelhaul_collateral": func(context.Context, jsonrpc.Params) (any, error) {
+			return collateral{KeyChanges: new(hexutil.Uint64)}, nil
+		},
+		"keelhaul_move": func(context.Context, jsonrpc.Params) (any, error) { return true, nil },
+	}))
+	defer server.Close()
+	network := &config.Network{Genesis: rulestest.SmallGenesis(), Dir: t.TempDir()}
+	rulestest.Must(t, os.Mkdir(filepath.Join(network.Dir, "keys"), 0o700))
+	rulestest.Must(t, crypto.SaveECDSA(filepath.Join(network.Dir, "keys", "operator.signer"), rulestest.OperatorKey))
+	s := &settlementClient{Network: network, members: jsonrpc.NewHedgedCaller(time.Minute, func() []string { return []string{server.URL} })}
+	tx := &record.OperatorTx{Kind: record.RemoveChain, Chain: &record.ChainTerms{Name: "ferrow"}}
+	s.recheck = func(context.Context) error {
+		if tx.IsOrder() {
+			return errors.New("a contract has been created meanwhile")
+		}
+		return nil
+	}
+	if err := s.changeChains(t.Context(), tx); !errors.Is(err, errNotSent) {
+		t.Errorf("the order ends with %v", err)
+	}
+}

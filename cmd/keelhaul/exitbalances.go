@@ -61,6 +61,9 @@ func (e *chainExit) balancesWithin(ctx context.Context, status *exitStatus, leas
 		losses.add(outsideVault, "the ledger would no longer redeem the %s that it has paid there, which their owners should withdraw")
 		losses.add(excess(uint256.Int(status.Supply), outsideVault),
 			"%s are in the deposit vault, and so with their owners on neither chain; let the withdrawals end, and run keelhaul collateral refund for any rest")
+		if e.chain(e.name).IsOpen() { // Nobody can withdraw from a closed chain, and it still credits payouts.
+			losses.add(uint256.Int(status.Pending), "%s are on their way there, and go back to their payers only if it credits no more")
+		}
 		return nil, e.checkLosses(&losses, e.chain(e.name).IsEVM())
 	}
 	if e.follower == nil {

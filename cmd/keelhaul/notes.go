@@ -41,13 +41,42 @@ func noteOutcome(network *config.Network, tx *record.OperatorTx, err error) {
 	switch hash := crypto.Keccak256Hash(tx.Funding); {
 	case err == nil && len(tx.Funding) > 0 && tx.Tag != 0:
 		note(network, func(n *config.Notes) { n.Deposits[hash], n.DepositTags[hash] = tx.Nonce, []uint64{tx.Tag} })
-	case (err == nil || jsonrpc.Inconclusive(err)) && tx.Kind == record.SetOperator:
-		note(network, func(n *config.Notes) { n.Operator = tx.Signer })
+	case (err == nil || jsonrpc.Inconclusive(err)) && slices.Contains(notedOrders, tx.Kind):
+		noteOrder(network, tx, err != nil)
 	case err == nil || jsonrpc.Inconclusive(err):
 	case len(tx.Funding) > 0:
 		note(network, func(n *config.Notes) { n.DepositTags[hash] = withoutLast(n.DepositTags[hash], tx.Tag) })
 	case tx.Kind == record.RetireSigner:
 		note(network, func(n *config.Notes) { n.Retired = withoutLast(n.Retired, tx.Signer) })
+	}
+}
+
+// notedOrders are the kinds of transaction that a recovery must not undo unnoticed.
+var notedOrders = []record.OperatorTxKind{record.SetOperator, record.SetChain, record.AllowWithdrawals}
+
+// noteOrder notes one of those that has taken effect, or may have.
+func noteOrder(network *config.Network, tx *record.OperatorTx, isInDoubt bool) {
+	order := config.OrderNote{Genesis: network.Genesis.Hash(), Nonce: tx.Nonce, IsInDoubt: isInDoubt, Address: tx.Signer}
+	isOutdated := func(last config.OrderNote) bool { return last.Genesis == order.Genesis && last.Nonce > order.Nonce } // by --nonce
+	switch {
+	case tx.Kind == record.SetOperator:
+		note(network, func(n *config.Notes) {
+			if !isOutdated(n.Orders[config.OperatorOrder]) {
+				n.NoteOperator(order)
+			}
+		})
+	case tx.Kind == record.SetChain && tx.Chain.FeeRecipient != nil:
+		order.Address = *tx.Chain.FeeRecipient
+		note(network, func(n *config.Notes) { n.Orders[config.RecipientOrder+tx.Chain.Name] = order })
+	case tx.Kind == record.AllowWithdrawals:
+		order.Amount = &tx.Amount
+		note(network, func(n *config.Notes) {
+			last := n.Orders[config.CapOrder+tx.Chain.Name]
+			mayStillHold := isInDoubt && last.Genesis == order.Genesis && last.Amount != nil && last.Amount.Lt(order.Amount)
+			if !isOutdated(last) && !mayStillHold {
+				n.Orders[config.CapOrder+tx.Chain.Name] = order
+			}
+		})
 	}
 }
 

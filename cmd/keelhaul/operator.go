@@ -80,8 +80,10 @@ func (s *settlementClient) signOverride(ctx context.Context, order *protocol.Ove
 	defer cancel()
 	c := collateral{Operator: s.Genesis.CurrentOperator()}
 	if s.call(asking, &c, "keelhaul_collateral") != nil {
-		if notes, err := s.ReadNotes(disk.OS); err == nil && notes.Operator != (common.Address{}) {
-			c.Operator = notes.Operator
+		if notes, err := s.ReadNotes(disk.OS); err == nil {
+			if order, isNoted := s.NotedOperator(notes); isNoted {
+				c.Operator = order.Address
+			}
 		}
 	}
 	key, err := operatorkey.Open(s.Network, c.Operator, "")
@@ -137,7 +139,12 @@ func (c *setOperatorCmd) Run(ctx context.Context, parent *adminCmd) error {
 		fmt.Printf("%s can order nothing any more. It keeps what it has on the chains and in the ledger, so move that with its key.\n"+
 			"A chain whose fee recipient it is goes on paying it, until keelhaul admin set-chain names another.\n", before.Operator)
 	}
-	note(s.Network, func(n *config.Notes) { n.Operator = address })
+	// Another directory, or an interrupted command, may have sent the order.
+	note(s.Network, func(n *config.Notes) {
+		if last, isNoted := s.NotedOperator(n); !isNoted || last.Address != address || last.IsInDoubt {
+			n.NoteOperator(config.OrderNote{Genesis: s.Genesis.Hash(), Nonce: uint64(before.OperatorNonce), Address: address})
+		}
+	})
 	fmt.Printf("The operator is %s. Back up the configuration directory afresh.\n", address)
 	return nil
 }

@@ -87,23 +87,24 @@ type planFlags struct {
 	Fund            *etherAmount     `placeholder:"ETHER" help:"The most that a successor pays for claims of old receipts (default: no limit for the keys in use, and the escrow and the bond for all others)."`
 	Stolen          []checkedAddress `placeholder:"ADDRESS" help:"Signing keys that were stolen. --fund then does not limit the other keys that were in use."`
 	Operator        *checkedAddress  `placeholder:"ADDRESS" help:"With --successor, its operator, if the last one's key is lost or a thief has replaced it."`
-	ClaimFor        time.Duration    `default:"168h" help:"For how long a successor takes such claims. No collateral can be withdrawn meanwhile."`
+	ClaimFor        *time.Duration   `placeholder:"TIME" help:"For how long a successor takes such claims (default: 168h). No collateral can be withdrawn meanwhile."`
 }
 
-func (f *planFlags) plan(ctx context.Context, survey *recovery.Survey, inPlace bool) (*recovery.Plan, error) {
-	if f.ClaimFor <= 0 {
-		return nil, errors.New("set --claim-for above zero")
+func (f *planFlags) choices(inPlace bool) (choices recovery.Choices, err error) {
+	claimFor := *cmp.Or(f.ClaimFor, new(168*time.Hour))
+	if claimFor <= 0 {
+		return choices, errors.New("set --claim-for above zero")
 	}
 	if len(f.Stolen) > 0 && f.Fund == nil {
-		return nil, errors.New("--stolen needs --fund, the most that the receipts of such keys may cost")
+		return choices, errors.New("--stolen needs --fund, the most that the receipts of such keys may cost")
 	}
-	choices := recovery.Choices{
+	choices = recovery.Choices{
 		Successor: f.Successor, LoseChainBlocks: f.LoseChainBlocks, TrustPages: f.TrustPages, IgnorePages: f.IgnorePages,
-		End: f.End, ClaimFor: f.ClaimFor, InPlace: inPlace, Now: time.Now(), Random: rand.Reader,
+		End: f.End, ClaimFor: claimFor, IsClaimForDefault: f.ClaimFor == nil, InPlace: inPlace, Now: time.Now(), Random: rand.Reader,
 	}
 	if f.Operator != nil {
 		if choices.Operator = common.Address(*f.Operator); !f.Successor || payments.IsReserved(choices.Operator) {
-			return nil, errors.New("--operator needs --successor, and an address that can have a key")
+			return choices, errors.New("--operator needs --successor, and an address that can have a key")
 		}
 	}
 	if f.Fund != nil {
@@ -111,6 +112,14 @@ func (f *planFlags) plan(ctx context.Context, survey *recovery.Survey, inPlace b
 	}
 	for _, key := range f.Stolen {
 		choices.Stolen = append(choices.Stolen, common.Address(key))
+	}
+	return choices, nil
+}
+
+func (f *planFlags) plan(ctx context.Context, survey *recovery.Survey, inPlace bool) (*recovery.Plan, error) {
+	choices, err := f.choices(inPlace)
+	if err != nil {
+		return nil, err
 	}
 	plan, err := survey.Plan(ctx, choices)
 	if err == nil {
@@ -157,6 +166,8 @@ func (c *recoverApplyCmd) Run(ctx context.Context) error {
 	wasPending, err := recovery.Resume(disk.OS, root)
 	if err == nil && !wasPending {
 		err = c.apply(ctx, root)
+	} else if err == nil {
+		err = c.checkResumed(root)
 	}
 	switch {
 	case errors.Is(err, recovery.ErrHoldsNetwork):
@@ -171,6 +182,20 @@ func (c *recoverApplyCmd) Run(ctx context.Context) error {
 			devnet.ConfigDir(root), devnet.DataDir(root, ""))
 	}
 	return nil
+}
+
+// checkResumed fails if the interrupted recovery that has just been finished is not the one that this command asks for.
+func (c *recoverApplyCmd) checkResumed(root string) error {
+	fmt.Println("An earlier run had decided its plan, which has now been carried out.")
+	choices, err := c.choices(root == c.Dir)
+	if err != nil {
+		return err
+	}
+	network, err := configFlags{Dir: root}.loadWithInheritance()
+	if err != nil {
+		return err
+	}
+	return recovery.CheckResult(network.Genesis, choices)
 }
 
 func (c *recoverApplyCmd) apply(ctx context.Context, root string) error {

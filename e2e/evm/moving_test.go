@@ -218,10 +218,15 @@ func (n *tally) leave(disk string) {
 	n.keelhaul("settlement does not say", "leave", n.chain, "--data", disk, "--out", out)
 	n.keelhaul("", "leave", n.chain, "--data", disk, "--out", out, "--lose-chain-blocks")
 	n.keelhaul("exists", "leave", n.chain, "--data", disk, "--out", out, "--lose-chain-blocks")
+	n.goOnAlone(out)
+}
 
+// goOnAlone starts stock geth, which must find out the directory's scheme by itself, and has it count one call. It returns geth's URL.
+func (n *tally) goOnAlone(out string) string {
+	t := n.t
 	address := harness.FreeAddress(t)
 	host, port, _ := net.SplitHostPort(address)
-	geth := harness.Command(t, gethtest.Program(t, gethtest.Stock), "--dev", "--dev.period", "1", "--state.scheme", "hash", "--datadir", out,
+	geth := harness.Command(t, gethtest.Program(t, gethtest.Stock), "--dev", "--dev.period", "1", "--datadir", out,
 		"--history.logs.disable", "--http", "--http.addr", host, "--http.port", port, "--ipcdisable", "--pcscdpath", "", "--verbosity", "1")
 	geth.Stderr = t.Output()
 	must(t, geth.Start())
@@ -247,4 +252,5 @@ func (n *tally) leave(disk string) {
 		}
 		return fmt.Errorf("the count is %s after %d calls", count, n.calls+1)
 	})
+	return "http://" + address
 }

@@ -56,5 +56,17 @@ func (g *Genesis) write(db ethdb.Database) error {
 	writeHead(db, first, nil)
 	rawdb.WriteGenesisStateSpec(db, first.Hash(), []byte("{}")) // Stock geth's --dev needs one, and uses none of it.
 	rawdb.WriteChainConfig(db, first.Hash(), g.Config)
-	return nil
+	return g.MarkScheme(db)
+}
+
+// MarkScheme gives a database the key of the root of block 0's state, if a joined chain's lacks that. Stock geth would otherwise take
+// the database for one of another scheme, find no state, and delete every block. An empty value reads as a missing node.
+func (g *Genesis) MarkScheme(db ethdb.KeyValueStore) error {
+	if g.broughtRoot == (common.Hash{}) {
+		return nil
+	}
+	if hasRoot, err := db.Has(g.broughtRoot[:]); hasRoot || err != nil {
+		return err
+	}
+	return db.Put(g.broughtRoot[:], []byte{})
 }

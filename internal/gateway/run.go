@@ -4,7 +4,9 @@ import (
 	"context"
 
 	"github.com/keelhaul/keelhaul/internal/gateway/pipeline"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
 	"github.com/keelhaul/keelhaul/internal/platform/poll"
 )
 
@@ -28,11 +30,11 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	n.Mux.Handle("/chain/{chain}/early/{$}", early)
 	g.serveDownloads(n.Mux)
 	go g.wallets.Run(ctx)
-	ports := startProbing(ctx, n)
+	ports := nodecall.StartProbing(ctx, n.Net, n.Name, config.ChainRole, config.Settlement, config.Oracle)
 	n.Status = func() (bool, map[string]any) {
 		leader, epoch := g.Leader()
 		return leader != "" && !n.MayLackChains(), map[string]any{
-			"following": leader, "epoch": epoch, "backlog": g.Backlog(), "unreachable": ports.unreachable(),
+			"following": leader, "epoch": epoch, "backlog": g.Backlog(), "unreachable": ports.Unreachable(),
 			"registryVersion": n.Net.Current().RegistryVersion,
 		}
 	}

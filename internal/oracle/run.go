@@ -20,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
 	blockstore "github.com/keelhaul/keelhaul/internal/platform/store"
 	"github.com/keelhaul/keelhaul/internal/record/finder"
 	"github.com/keelhaul/keelhaul/internal/record/query"
@@ -44,7 +45,12 @@ func Run(ctx context.Context, n *node.Node) error {
 	ends := &endFinder{members: members, store: store, fail: n.Fail}
 	queries := query.ForOracle(n.Net.Genesis, store)
 	queries.ProveWith(ends.find)
-	n.Status = func() (bool, map[string]any) { return queries.Healthy(), queries.Status() }
+	ports := nodecall.StartProbing(ctx, n.Net, config.AnyGateway, config.Settlement) // An outsider's only member has that name.
+	n.Status = func() (bool, map[string]any) {
+		status := queries.Status()
+		status["unreachable"] = ports.Unreachable()
+		return queries.Healthy(), status
+	}
 	index := finder.New(disk.OS, filepath.Join(n.DataDir, finder.Dir), store.Blocks(), n.Logger)
 	n.Mux.Handle("/{$}", jsonrpc.Handler(queries.MethodsWith(index)))
 	queries.RegisterMetrics(n.Metrics)

@@ -13,7 +13,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/core/api"
@@ -43,7 +42,7 @@ type Follower struct {
 	// Patience, unless it is zero, is how long it goes on after failures that bring no block.
 	Patience time.Duration
 	// GasUsed sums the gas of an EVM chain's blocks, but for pruned ones. MayHaveContracts says that a transaction there has tried
-	// to create one, or has been pruned.
+	// to create one, has called one of the usual ones, or has been pruned.
 	GasUsed          uint64
 	MayHaveContracts bool
 
@@ -153,9 +152,6 @@ func (f *Follower) repeat(ctx context.Context, try func() (isDone bool, err erro
 	}
 }
 
-// deploymentFactory is the one contract that every EVM chain starts with and that can create others.
-var deploymentFactory = params.DeterministicFactoryAddress
-
 // count adds an executed block to the Follower's figures.
 func (f *Follower) count(b *machine.PublicBlock) {
 	f.Txs += uint64(len(b.Txs))
@@ -166,7 +162,7 @@ func (f *Follower) count(b *machine.PublicBlock) {
 	f.GasUsed += executed.GasUsed
 	f.MayHaveContracts = f.MayHaveContracts || slices.ContainsFunc(b.Txs, func(raw hexutil.Bytes) bool {
 		var tx ethtx.Tx
-		return tx.Parse(raw) == nil && (tx.Creation || tx.To == deploymentFactory)
+		return tx.Parse(raw) == nil && (tx.Creation || evm.IsUsualContract(tx.To))
 	})
 }
 

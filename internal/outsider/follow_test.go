@@ -3,10 +3,17 @@ package outsider
 import (
 	"context"
 	"errors"
+	"math/big"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
 	"github.com/keelhaul/keelhaul/internal/chain/machine"
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 )
 
@@ -52,5 +59,27 @@ func TestAFollowerGivesUpOnAChainThatMakesNoBlocks(t *testing.T) {
 	f := &Follower{Mirror: mirror, Patience: time.Nanosecond}
 	if err := f.repeat(ctx, func() (bool, error) { return false, nil }); !errors.Is(err, errNoFinalBlock) {
 		t.Error(err)
+	}
+}
+
+func TestACallOfAnyUsualContractMayCreateOthers(t *testing.T) {
+	for to, want := range map[string]bool{
+		"0x4e59b44847b379578588920cA78FbF26c0B4956C": true, // the deployment factory
+		"0x914d7Fec6aaC8cd542e72Bca78B30650d45643d7": true, // Safe's factory
+		"0xcA11bde05977b3631167028862bE2a173976CA11": true, // Multicall3
+		"0x0000000071727De22E5E9d8BAf0edAc6f37da032": true, // an EntryPoint
+		genesis.DepositVault.Hex():                   false,
+		rulestest.Bob.Hex():                          false,
+	} {
+		tx := &types.LegacyTx{To: new(common.HexToAddress(to)), Gas: 90_000, GasPrice: big.NewInt(1e9)}
+		raw, err := types.MustSignNewTx(rulestest.BobKey, types.NewEIP155Signer(big.NewInt(7001)), tx).MarshalBinary()
+		rulestest.Must(t, err)
+		header, f := evm.NewHeader(), new(Follower)
+		header.Number = big.NewInt(1)
+		b := &machine.PublicBlock{Txs: []hexutil.Bytes{raw}}
+		b.Header.Executed = evm.Encode(header)
+		if f.count(b); f.MayHaveContracts != want {
+			t.Errorf("after a call of %s, MayHaveContracts is %t", to, !want)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -101,7 +102,7 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 		}
 		for _, old := range slices.Backward(p.record.nodeDirs[node.Name]) {
 			if err == nil {
-				err = carry(in.fsys, inventory.Of(string(node.Role)), old, dir)
+				err = inventory.Of(string(node.Role)).Carry(in.fsys, old, dir)
 			}
 		}
 		if err == nil {
@@ -121,7 +122,7 @@ func (p *Plan) writeChain(fsys disk.FS, chain int, dir string) error {
 func (p *Plan) writeMember(fsys disk.FS, dir string) error {
 	end := p.founding.End
 	err := verdictstore.Create(fsys, dir, end, func(put func(*record.Block, *record.BlockVerdicts) error) error {
-		for number := p.record.first(); number <= end.Height; number++ {
+		for number := p.record.firstUnpruned(); number <= end.Height; number++ {
 			b, verdicts, err := p.record.read(number)
 			if b != nil {
 				err = put(b, verdicts)
@@ -180,7 +181,7 @@ func (p *Plan) stageConfig(in *installation, isInPlace bool) (err error) {
 		if content, isNew := files[name]; isNew {
 			err = writeFile(in.fsys, path, content)
 		} else {
-			err = copyFile(in.fsys, sources[name], path)
+			err = inventory.CopyFile(in.fsys, sources[name], path)
 		}
 		if err != nil {
 			return err
@@ -202,9 +203,16 @@ func (s *Survey) configFiles(result string) (paths map[string]string, err error)
 		if inventory.Configuration.Find(name).Fate == inventory.Remade || strings.HasSuffix(name, stagedSuffix) || (isDir && others[realPath(path)]) {
 			return fs.SkipDir
 		}
-		if !isDir {
-			paths[name] = path
+		if isDir {
+			return nil
 		}
-		return nil
+		file, err := s.FS.OpenFile(path, os.O_RDONLY)
+		if errors.Is(err, fs.ErrNotExist) { // It is a link to nothing.
+			return nil
+		} else if err != nil {
+			return err
+		}
+		paths[name] = path
+		return file.Close()
 	})
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/inventory"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/manifest"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
@@ -45,6 +46,8 @@ type backup struct {
 	dir     string
 	fetch   copies.Fetch
 	record  *verdictstore.Store
+	// members are asked in this order. The first is the last one that was ready, and so has recent copies.
+	members []string
 }
 
 // Backup writes all that is final into the empty directory dir: the record, and each chain's accounts and retained
@@ -60,10 +63,11 @@ func Backup(ctx context.Context, network *config.Network, dir string) (head *ver
 		return nil, err
 	}
 	defer lock.Close()
-	b := &backup{network: network, dir: dir, fetch: peers.Fetch}
+	b := &backup{network: network, dir: dir, fetch: peers.Fetch, members: network.Names(config.Settlement)}
 	head, err = b.attempt(ctx)
 	for attempts := 1; err != nil && ctx.Err() == nil && attempts < backupAttempts; attempts++ {
 		rpcclient.Sleep(ctx, retryPause)
+		b.beginWith(1 % len(b.members)) // The first member's copies may be stale all the same.
 		head, err = b.attempt(ctx)
 	}
 	if err != nil {
@@ -153,10 +157,14 @@ func (b *backup) run(ctx context.Context) error {
 	return err
 }
 
+func (b *backup) beginWith(member int) {
+	b.members = slices.Concat(b.members[member:], b.members[:member])
+}
+
 // fromAnyMember tries the members in turn.
 func (b *backup) fromAnyMember(try func(member string) error) error {
 	var failures []error
-	for _, member := range b.network.Names(config.Settlement) {
+	for _, member := range b.members {
 		err := try(member)
 		if err == nil {
 			return nil
@@ -171,6 +179,8 @@ func (b *backup) copyRecord(ctx context.Context) error {
 		header, err := b.record.Pull(ctx, verdictstore.HTTPSource(b.network, member), chunkTimeout)
 		if err == nil && !header.Ready {
 			return errors.New("it is not ready")
+		} else if err == nil {
+			b.beginWith(slices.Index(b.members, member))
 		}
 		return err
 	})
@@ -250,7 +260,7 @@ func (b *backup) copyImports() error {
 		if _, err := disk.OS.ReadDir(from); !c.HasBroughtState() || errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if err := copyTree(disk.OS, from, to); err != nil {
+		if err := inventory.CopyTree(disk.OS, from, to); err != nil {
 			return err
 		}
 	}

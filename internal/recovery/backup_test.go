@@ -1,11 +1,19 @@
 package recovery
 
 import (
+	"bufio"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore/storetest"
 )
 
 func TestABackupThatAFullDiskHasCutShortCanBeRepeated(t *testing.T) {
@@ -40,4 +48,27 @@ func TestABackupThatAFullDiskHasCutShortCanBeRepeated(t *testing.T) {
 			t.Errorf("%s: the error is %v", name, err)
 		}
 	}
+}
+
+func TestABackupTakesItsCopiesFromAMemberThatIsReady(t *testing.T) {
+	w := newWorld(t, members...)
+	network, store := w.network(), storetest.FilledStore(t, w.Game, 1024, w.Height)
+	for i, node := range network.Nodes {
+		mux := http.NewServeMux()
+		store.ServeRecord(mux, network, func() bool { return node.Name != members[0] })
+		server := httptest.NewServer(mux)
+		defer server.Close()
+		network.Nodes[i].HTTP = server.Listener.Addr().String()
+	}
+	b := &backup{network: network, dir: t.TempDir(), members: members}
+	b.fetch = func(_ context.Context, member, _ string, _ []byte, _ func(*bufio.Reader) error) error {
+		if member == members[0] {
+			t.Error("the member that is cut off was asked first")
+		}
+		return nil
+	}
+	var err error
+	b.record, err = verdictstore.Open(t.Context(), network, "", b.dir, slog.New(slog.DiscardHandler))
+	w.must(err)
+	w.must(errors.Join(b.copyRecord(t.Context()), b.copyAccounts(t.Context(), 0), b.record.Close()))
 }

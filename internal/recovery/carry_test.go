@@ -3,11 +3,17 @@ package recovery
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/manifest"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 )
 
 func wholeWorld(t *testing.T) *world {
@@ -72,5 +78,26 @@ func TestAPredecessorsListOfChainsHidesNoChainOfASuccessor(t *testing.T) {
 		if next.LearnChains(saved); len(next.Current().Chains) != len(w.Config.Chains) {
 			t.Errorf("the successor has the chains %+v", next.Current().Chains)
 		}
+	}
+}
+
+func TestAConfigurationIsCopiedThroughItsLinks(t *testing.T) {
+	dir, keys := t.TempDir(), t.TempDir()
+	err := errors.Join(os.WriteFile(filepath.Join(keys, "operator.key"), nil, 0o600), os.Symlink(keys, filepath.Join(dir, keysDir)),
+		os.Symlink("nowhere", filepath.Join(dir, "dangling")))
+	rulestest.Must(t, err)
+	paths, err := (&Survey{Sources: Sources{FS: disk.OS, Network: &config.Network{Dir: dir}}}).configFiles(t.TempDir())
+	if err != nil || len(paths) != 1 || paths["keys/operator.key"] == "" {
+		t.Errorf("the files are %v, and the error %v", paths, err)
+	}
+}
+
+func TestAPlanNamesTheSuccessorWhoseBackupItLeavesOut(t *testing.T) {
+	w := worldWithoutItsEnd(t)
+	next, backup := w.plan(consent).next, w.path(dataDir, "oracle", "backup")
+	w.must(writeFile(w.fs, filepath.Join(backup, config.GenesisFile), next.GenesisText()))
+	w.must(manifest.Of(next, config.Node{Role: backupRole}).Write(w.fs, backup))
+	if plan := w.plan(Choices{}).String(); !strings.Contains(plan, "ALL of that successor") || !strings.Contains(plan, backup) {
+		t.Errorf("the plan is:\n%s", plan)
 	}
 }

@@ -64,6 +64,9 @@ func (s *Survey) openChain(g *genesis.Genesis, index int, found chainDir) error 
 		return s.tolerate(dir, name, err)
 	}
 	if isInherited {
+		if found.generations == 1 && d.Last() > end.Number {
+			s.unusedDisk = dir
+		}
 		d.KeepInherited(g, index, end)
 	}
 	s.chains[name] = append(s.chains[name], d)
@@ -121,7 +124,11 @@ func (p *Plan) findChains() error {
 	}
 	p.next.Genesis = p.rules()
 	p.next.Nodes = slices.DeleteFunc(slices.Clone(p.next.Nodes), func(n config.Node) bool {
-		return n.Role == config.ChainRole && isUnknown(n.ChainName())
+		isLost := n.Role == config.ChainRole && isUnknown(n.ChainName())
+		if isLost { // Another team may get the name.
+			p.next.RevokeUpTo(n.Name, p.choices.Now)
+		}
+		return isLost
 	})
 	return m.openChains(p.rules())
 }

@@ -69,7 +69,7 @@ func (p *Plan) keepEngines() {
 func (p *Plan) writeEngines(all string) error {
 	for _, node := range p.next.Names(config.ChainRole) {
 		if from, isKept := p.engines[node]; isKept {
-			if err := carry(p.record.FS, inventory.Engine, from, filepath.Join(all, node+geth.DirSuffix)); err != nil {
+			if err := inventory.Engine.Carry(p.record.FS, from, filepath.Join(all, node+geth.DirSuffix)); err != nil {
 				return err
 			}
 		}

@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/inventory"
 )
 
 const (
@@ -158,5 +159,5 @@ func readFile(fsys disk.FS, path string) ([]byte, error) {
 
 // writeFile durably writes a file without a checksum. Only its owner may read a key.
 func writeFile(fsys disk.FS, path string, content []byte) error {
-	return fillFile(fsys, path, bytes.NewReader(content), false)
+	return inventory.FillFile(fsys, path, bytes.NewReader(content), false)
 }

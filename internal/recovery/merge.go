@@ -318,6 +318,29 @@ func (m *mergedRecord) first() uint64 {
 	return oldest
 }
 
+// firstUnpruned is first, but leaves out an old copy's blocks before a gap that every later copy has pruned. A member that had them
+// would call that gap lost.
+func (m *mergedRecord) firstUnpruned() uint64 {
+	var highestFirst uint64
+	for _, c := range m.records {
+		if first, last := c.Range(); first <= min(last, m.state.Height) {
+			highestFirst = max(highestFirst, first)
+		}
+	}
+	floor := m.state.OldestNeeded()
+	for _, c := range m.records {
+		if first, last := c.Range(); first <= last && last >= highestFirst {
+			floor = min(floor, first)
+		}
+	}
+	for ; floor > 1; floor-- {
+		if b, _, err := m.read(floor - 1); b == nil && err == nil {
+			break
+		}
+	}
+	return floor
+}
+
 // read returns a block with its verdicts, or nil if they have not survived.
 func (m *mergedRecord) read(number uint64) (*record.Block, *record.BlockVerdicts, error) {
 	kept := cmp.Or(m.recent[number], m.older[number])

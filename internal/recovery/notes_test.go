@@ -120,7 +120,7 @@ func TestAPauseAndItsEndOutliveAllLogs(t *testing.T) {
 		}
 		putWholeRecord(w)
 		w.putAnchorsAt(w.Height, members...)
-		w.must(w.recover(Choices{}))
+		w.must(w.recover(Choices{LoseChainBlocks: true}))
 		log, err := settlement.ReadLog(w.fs, w.Config, w.path(dataDir, members[0]))
 		w.must(err)
 		if ids, _ := (settlement.Past{Logs: []*settlement.StoppedLog{log}}).Paused(rulestest.SmallGenesis()); len(ids) != c.paused {

@@ -12,7 +12,8 @@ func (p *Plan) paused() (ids []uint64) {
 	for i, c := range p.rules().Chains {
 		isPaused := slices.Contains(logged, c.ChainID)
 		switch note, isNoted := p.record.notes.Pauses[c.Name]; {
-		case p.hasEveryEntry():
+		case p.hasEveryEntry(): // The logs then lack only a pause that was ordered while settlement was down.
+			isPaused = isPaused || (note.Paused && note.TimeMs+noteLeadMs > untilMs)
 		case isNoted && note.TimeMs+noteLeadMs > untilMs:
 			isPaused = note.Paused
 		case len(p.past().Logs) == 0: // Only the genesis names the pause, and a later promise shows that it has ended.

@@ -40,8 +40,9 @@ type Choices struct {
 	Stolen []common.Address
 	// Operator, unless it is zero, becomes a successor's operator.
 	Operator common.Address
-	// ClaimFor is for how long a successor takes such claims.
-	ClaimFor time.Duration
+	// ClaimFor is for how long a successor takes such claims. IsClaimForDefault says that the operator has named no time.
+	ClaimFor          time.Duration
+	IsClaimForDefault bool
 	// InPlace says that the result is to replace the directories from which the nodes run.
 	InPlace bool
 
@@ -83,6 +84,8 @@ type Plan struct {
 
 	// engines has, by node, the directories that a successor's engines get copies of.
 	engines map[string]string
+	// offset is that of settlement.Past.
+	offset uint64
 
 	next     *config.Network
 	files    map[string][]byte // the files of next's configuration that are new, apart from network.toml
@@ -97,7 +100,7 @@ func (s *Survey) Plan(ctx context.Context, choices Choices) (*Plan, error) {
 	}
 	isRerun := choices.InPlace && s.isUnstarted()
 	if len(p.Obstacles) == 0 && isRerun && (!choices.Successor || p.record.state.Height == 0) {
-		return p, nil
+		return p, p.checkRerun()
 	}
 	p.checkEnd()
 	if len(p.Obstacles) == 0 && !choices.Successor {
@@ -118,6 +121,9 @@ func (s *Survey) gather(ctx context.Context, choices Choices) (p *Plan, err erro
 		return nil, errors.New("found no data of this network; name its data directories, backups and archives")
 	}
 	p = &Plan{choices: choices, next: &config.Network{Genesis: s.Network.Genesis, Topology: s.Network.Topology}}
+	if err := binary.Read(choices.Random, binary.BigEndian, &p.offset); err != nil {
+		return nil, err
+	}
 	if p.age() > settlement.MaxRecoveryAge {
 		return nil, fmt.Errorf("this machine's clock shows the year %d; set it, and try again", choices.Now.Year())
 	}
@@ -329,6 +335,7 @@ func (p *Plan) past() settlement.Past {
 	past := settlement.Past{
 		Sequence: max(p.record.state.Recorded, promise.Sequence(p.record.Network.SettlementGroup)),
 		Age:      p.age(),
+		Offset:   p.offset,
 	}
 	if run := p.record.cashbook; run != nil {
 		past.Sequence = max(past.Sequence, run.Recorded)
@@ -365,11 +372,7 @@ func (p *Plan) planNewGroup(ctx context.Context) error {
 		p.loss("the sequencers' log, as in an override, because most members' logs are gone: the last receipts may " +
 			"need a claim")
 	}
-	for i, c := range p.rules().Running {
-		if !p.hasOwnDisk(i) {
-			p.loss("any blocks of %s after %d, which are not final, unless it still has its own disk", c.Name, p.finalOf(i))
-		}
-	}
+	p.noteUnsettledBlocks()
 	// A group's number lies above the sequence number to which it jumps. So the next recovery jumps further, even if
 	// nothing but network.toml is left of this group.
 	floor := p.record.Network.SettlementGroup
@@ -425,6 +428,7 @@ func (p *Plan) String() string {
 			"It inherits the record up to block %d, %s.\n", state.Height, state.Hash)
 	}
 	list("Nothing of this network was found in:", p.record.fruitless)
+	list("Left out, since they belong to another network, which may be a successor of this one:", p.record.foreign)
 	list("The genesis cannot stay, unless you find more disks, backups, archives or anchors:", p.Obstacles)
 	list("What will be lost:", p.Losses)
 	if len(p.Losses) == 0 {

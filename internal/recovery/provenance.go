@@ -1,6 +1,10 @@
 package recovery
 
 import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -17,8 +21,14 @@ func (s *Survey) openForeign(dir string) error {
 	isOwner := func(p genesis.Predecessor) bool { return p.Genesis == owner.Network }
 	succession, isReadable := s.Network.Genesis.Succession, err == nil && owner.Format == manifest.Format
 	if !isReadable || succession == nil || !slices.ContainsFunc(succession.Predecessors, isOwner) {
-		s.note(dir, "belongs to another network")
-		return nil
+		s.foreign = append(s.foreign, dir)
+		isOfSuccessor, err := s.isSuccessorsBackup(dir)
+		if s.hasSuccessor = s.hasSuccessor || isOfSuccessor; isOfSuccessor {
+			s.note(dir, "is a backup of a successor of this network")
+		} else {
+			s.note(dir, "belongs to another network")
+		}
+		return err
 	}
 	s.note(dir, "belongs to a predecessor, so only the inherited blocks of chains count")
 	generations := len(succession.Predecessors) - slices.IndexFunc(succession.Predecessors, isOwner)
@@ -28,6 +38,19 @@ func (s *Survey) openForeign(dir string) error {
 	}
 	s.unopened = append(s.unopened, chainDir{dir, genesis.ChainNameOfNode(owner.Node), generations})
 	return nil
+}
+
+// isSuccessorsBackup reports whether a directory has a genesis that names this network as a predecessor.
+func (s *Survey) isSuccessorsBackup(dir string) (bool, error) {
+	text, err := readFile(s.FS, filepath.Join(dir, config.GenesisFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	var other genesis.Genesis
+	if err != nil || json.Unmarshal(text, &other) != nil || other.Succession == nil {
+		return false, err
+	}
+	return slices.ContainsFunc(other.Succession.Predecessors, func(p genesis.Predecessor) bool { return p.Genesis == s.Network.Genesis.Hash() }), nil
 }
 
 // endsOf returns the blocks from which a successor continues its chains.

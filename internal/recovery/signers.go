@@ -54,17 +54,3 @@ func (p *Plan) setFund(inheritance *record.Inheritance, signers []genesis.OldSig
 	}
 	return err
 }
-
-// setOperator gives a successor the operator that was chosen, or that a lost block may have named. The key before may be stolen.
-func (p *Plan) setOperator(g *genesis.Genesis) {
-	address := p.choices.Operator
-	if noted := p.record.notes.Operator; address == (common.Address{}) && !g.EverOperated(noted) {
-		address = noted
-	}
-	if address != (common.Address{}) && address != g.CurrentOperator() {
-		g.Operators = append(slices.Clone(g.Operators), genesis.OperatorChange{Address: address, FeesFromMs: p.choices.Now.UnixMilli()})
-	}
-	if len(g.Operators) > 0 {
-		p.term("has the operator %s", g.CurrentOperator())
-	}
-}

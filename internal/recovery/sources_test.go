@@ -43,7 +43,7 @@ func TestASuccessorThatHasAddedAChainGetsANewGroup(t *testing.T) {
 	w.AddSkerry()
 	putWholeRecord(w)
 	w.putAnchorsAt(w.Height, members...)
-	w.must(w.recover(Choices{}))
+	w.must(w.recover(Choices{LoseChainBlocks: true}))
 	if w.network().SettlementGroup == 0 {
 		t.Error("the group is the old one")
 	}

@@ -41,6 +41,7 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 		remains.Chains = append(remains.Chains, history)
 	}
 	p.keepEngines()
+	p.keepChainOrders()
 	inheritance, err := state.Bequeath(remains)
 	if err == nil {
 		err = p.checkHonored(inheritance)
@@ -62,6 +63,11 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 		p.term("keeps the deposit of %s wei that %s has made on %s", d.Amount.Dec(), d.From, p.rules().Chains[d.Chain].Name)
 	}
 	g := p.next.Genesis
+	for _, c := range g.Running {
+		if slices.Contains(g.Succession.Paused, c.ChainID) {
+			p.term("keeps %s paused, until keelhaul admin resume", c.Name)
+		}
+	}
 	p.founding = &settlement.Founding{Genesis: g, End: rules.NewState(g)}
 	p.terms = append(p.terms,
 		fmt.Sprintf("keeps %d balances of the ledger, an escrow of %.4f ether and a bond of %.4f", len(inheritance.Accounts),
@@ -159,7 +165,7 @@ func (p *Plan) makeGenesis(bequest *record.Inheritance, signers []genesis.OldSig
 		Era:             uint64(era),
 		Paused:          p.paused(),
 		FirstSequence:   sequence,
-		ClaimsUntil:     max(rules.LookbackBlocks(old.Genesis), uint64(p.choices.ClaimFor.Milliseconds()/old.Genesis.SettlementBlockMs)),
+		ClaimsUntil:     claimsUntil(old.Genesis, p.choices),
 		InheritanceHash: sha256.Sum256(inheritance),
 	}
 	if _, err := io.ReadFull(p.choices.Random, succession.Nonce[:]); err != nil {
@@ -178,13 +184,16 @@ func (p *Plan) makeGenesis(bequest *record.Inheritance, signers []genesis.OldSig
 
 	g := p.refound()
 	g.Succession = succession
-	p.setOperator(g)
+	if err := p.setOperator(g); err != nil {
+		return err
+	}
 	if g.Release = genesis.LatestRelease; g.Release > p.record.state.Release() { // No earlier one could read the inheritance.
 		p.term("begins under release %d, which every node must run", g.Release)
 	}
 	if g.Signers, p.files, err = old.NewSigners(); err != nil {
 		return err
 	}
+	p.closeOrders()
 	p.next.Refound(config.Settlement)
 	p.next.Refound(config.Sequencer)
 	p.next.Genesis, p.next.SettlementGroup = g, 0

@@ -4,7 +4,7 @@
 // A recovery has three steps. survey.go opens whatever has survived, and provenance.go finds out whose it is. plan.go
 // decides between a new settlement group and a successor, from the record that merge.go puts together; successor.go
 // makes a successor's genesis. apply.go writes the result, and install.go puts it in place. Package inventory says which
-// files are written anew, and which carry.go copies.
+// files are written anew, and which are copied.
 //
 // Invariants:
 //   - Only Apply and Resume write, and they erase nothing but what an interrupted Apply has left.
@@ -25,9 +25,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain/salvage"
 	"github.com/keelhaul/keelhaul/internal/chain/store"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/anchor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/inventory"
 	"github.com/keelhaul/keelhaul/internal/platform/manifest"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/archive"
@@ -62,6 +64,7 @@ type Survey struct {
 	archives []archive.File
 	logs     []memberLog
 	anchors  map[string]anchor.Point           // the highest of each member
+	logEnds  map[string]protocol.Basis         // of the anchor of each member's log
 	stamps   map[string][]anchor.Stamp         // of all anchors of each member
 	chains   map[string][]*salvage.StoppedDisk // by the chain's name
 	nodeDirs map[string][]string               // the data directories of each node
@@ -82,11 +85,14 @@ type Survey struct {
 
 	// published is the last block that the stores and archives show some member to have published.
 	published uint64
+	// unusedDisk, unless it is empty, is a directory of the predecessor with later blocks of a chain than this network has inherited.
+	unusedDisk string
 	// hasSuccessor is true if the anchors show that a successor of this network has run.
 	hasSuccessor bool
 
 	visited   map[string]bool // by realPath
 	fruitless []string        // those of Dirs in which nothing was found
+	foreign   []string        // the directories of other networks
 	findings  [][2]string     // a path, and what is there
 }
 
@@ -111,6 +117,7 @@ func Inspect(sources Sources) (*Survey, error) {
 		stamps:   map[string][]anchor.Stamp{},
 		chains:   map[string][]*salvage.StoppedDisk{},
 		visited:  map[string]bool{},
+		logEnds:  map[string]protocol.Basis{},
 		nodeDirs: map[string][]string{},
 		imports:  map[string]string{},
 	}
@@ -192,7 +199,7 @@ func (s *Survey) search(dir string, depth int) error {
 		return err
 	}
 	if owner, isOwn := s.ownerOf(dir); isOwn {
-		return s.openDataDir(dir, owner)
+		return errors.Join(s.openDataDir(dir, owner), s.searchWithin(dir, owner.Role, depth))
 	}
 	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == config.TopologyFile }) {
 		s.listImports(dir)
@@ -201,7 +208,8 @@ func (s *Survey) search(dir string, depth int) error {
 		return err
 	}
 	if isKnown, _ := manifest.IsOfNetwork(s.FS, dir, s.Network.Genesis.Hash()); isKnown {
-		return s.openForeign(dir)
+		owner, _ := manifest.Read(s.FS, dir) // Without a role, every directory in it is searched.
+		return errors.Join(s.openForeign(dir), s.searchWithin(dir, owner.Role, depth))
 	}
 	if err := errors.Join(s.readAnchors(dir), s.listArchive(dir)); err != nil {
 		return err
@@ -223,6 +231,17 @@ func (s *Survey) search(dir string, depth int) error {
 		}
 	}
 	return nil
+}
+
+// searchWithin searches the directories in a data directory or a backup that are none of its own, such as another backup.
+func (s *Survey) searchWithin(dir string, role config.Role, depth int) error {
+	dirs, err := disk.ListDirs(s.FS, dir)
+	for _, inner := range dirs {
+		if err == nil && !inventory.Of(string(role)).Has(filepath.Base(inner)) {
+			err = s.search(inner, depth+1)
+		}
+	}
+	return err
 }
 
 // ownerOf returns the manifest of a directory of this network.
@@ -321,13 +340,16 @@ func (s *Survey) readAnchors(dir string) error {
 		s.note(dir, "a successor of this network has run")
 	}
 	for _, member := range s.Network.Names(config.Settlement) {
+		if err := s.readLogAnchor(dir, member); err != nil {
+			return err
+		}
 		path := anchor.Path(dir, s.Network.Genesis.Hash(), member)
 		switch point, stamp, err := anchor.ReadStamped(s.FS, path); {
 		case errors.Is(err, fs.ErrNotExist):
+		case disk.IsDamage(err):
+			s.note(dir, "anchor of %s: missing or damaged", member)
 		case err != nil:
-			if err := s.tolerate(dir, "anchor of "+member, err); err != nil {
-				return err
-			}
+			return fmt.Errorf("%s: %w", dir, err)
 		default:
 			remark := ""
 			if stamp != anchor.NoStamp && stamp != anchor.StampOf(s.Network, member) {

@@ -29,7 +29,7 @@ type AdminRequest struct {
 	Pause    *admission.Pause        `pb:"1"` // if set, pauses or resumes a chain
 	HandOver bool                    `pb:"2"` // makes the leader hand over
 	To       string                  `pb:"3"` // the successor in a hand-over, or empty for the best replica
-	Override *protocol.OverrideOrder `pb:"4"` // if set, is passed on to settlement
+	Override *protocol.OverrideOrder `pb:"4"` // if set, is passed on to settlement, unless the replica serves
 }
 
 // An AdminStatus is a replica's state just before the replica carried out an AdminRequest.
@@ -108,7 +108,9 @@ func (s *Sequencer) handleAdminRequest(request *AdminRequest, done chan<- error)
 	case request.HandOver:
 		done <- s.Replica.HandOver(request.To, raftlog.HandOverPatience)
 	case request.Override != nil:
-		s.OrderOverride(request.Override)
+		if !s.Serving() { // The order may have been signed long ago. The status tells the operator.
+			s.OrderOverride(request.Override)
+		}
 		done <- nil
 	default:
 		done <- nil

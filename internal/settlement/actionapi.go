@@ -104,6 +104,10 @@ func (api *actionAPI) operatorTx(ctx context.Context, p jsonrpc.Params) (any, er
 	if action.OperatorTx == nil {
 		return nil, refusal.Malformed.Because("this action is not an operator transaction")
 	}
+	head := api.store.Head()
+	if err := checkTool(head.Rules, head.Release, action.OperatorTx); err != nil {
+		return nil, err
+	}
 	return true, api.submit(ctx, action)
 }
 

@@ -114,6 +114,8 @@ type Past struct {
 	Sequence promise.Sequence
 	// Age is the time from the genesis to the recovery, and at most MaxRecoveryAge.
 	Age time.Duration
+	// Offset is random. It keeps apart two recoveries that have the same remains, and the same reading of the clock.
+	Offset uint64
 }
 
 // merged returns the latest of what the logs hold.
@@ -146,9 +148,10 @@ func (p Past) Beyond(g *genesis.Genesis) (protocol.Era, promise.Sequence) {
 	// With a margin on top, the numbers would be those of a later time, at which another recovery may run.
 	timed := firstTimedSequence + promise.Sequence(max(p.Age.Milliseconds(), 0))*sequencesPerMs
 	if timed > known+sequencesPerEra && eraOf(timed) > era {
+		timed += promise.Sequence(p.Offset % (1000 * sequencesPerMs)) // A recovery of a second later still lies beyond.
 		return eraOf(timed), timed
 	}
-	sequence := max(timed, known+lostSequences)
+	sequence := max(timed, known+lostSequences) + promise.Sequence(p.Offset%lostSequences)
 	return max(era+lostEras, eraOf(sequence)), sequence
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
@@ -119,12 +120,13 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	inventory, keepers, stopKeepers := copies.Host(n, finalBlocks, pages, gate.turn)
 	defer stopKeepers()
+	ports := nodecall.StartProbing(ctx, n.Net, n.Name, config.Settlement, config.Oracle)
 	n.Status = func() (bool, map[string]any) {
 		status := queries.Status()
 		held, hasCopies := inventory()
 		status["copies"], status["cashbookPage"] = held, pages.Last().Height
 		status["leader"], status["unheard"], status["replicas"] = log.Leading() && !electorate.hasStopped(), log.Contact().Unheard, log.List()
-		status["slow"] = log.Slowness()
+		status["slow"], status["unreachable"] = log.Slowness(), ports.Unreachable()
 		if status["problem"] == nil && disk.IsNearlyFull(n.DataDir) {
 			status["problem"] = "its disk is nearly full, and no promises are made while that holds for most members; " +
 				"make room, or lower tuning.retain_mib"

@@ -28,6 +28,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/archive"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/promise"
@@ -199,7 +200,7 @@ func TestAMemberAwaitsTheBlockOfAnActionHoweverRareBlocksAre(t *testing.T) {
 	must(t, err)
 	deposit := func(nonce uint64) hexutil.Bytes {
 		tx := &record.OperatorTx{Kind: record.DepositEscrow, Nonce: nonce, Amount: *genesis.Ether(1)}
-		must(t, tx.Sign(c.Genesis.Hash(), key))
+		tx.Signature = rulestest.SignOrder(c.Genesis.Domain(), tx.Order(c.Genesis.Domain()), key)
 		return (&record.Action{OperatorTx: tx}).Encode()
 	}
 	must(t, c.call(member.Name, nil, "keelhaul_move", deposit(0))) // This returns just after a block.

@@ -13,10 +13,13 @@
   below the earlier one, and a surviving witness of that would keep it down.
   No clock is needed any more. The later group's anchors bear its stamp, so an older configuration gets a successor with a
   random genesis. With `--end`, the age is at least that of the record's last block. This was also reported as 1581.
+  Each recovery also adds a random offset: within its second's numbers, or within 2^40 if the clock is behind.
 - **Cost:** After a recovery that jumps, epochs have 16 digits. If the network is over 48 days old, sequence numbers then
   exceed 2^53, so the gauges that show them are rounded, to 8 after a year.
 - **Test:** `TestARecoveryJumpsBeyondEarlierOnesOfWhichOnlyTheConfigurationIsLeft`,
-  `TestRecoveriesThatKnowNothingOfEachOtherGiveOtherNumbersAndEras`, `TestARecoveryWithoutATraceOfAnEarlierOneRepeatsNoNumber`.
+  `TestRecoveriesThatKnowNothingOfEachOtherGiveOtherNumbersAndEras`, `TestARecoveryWithoutATraceOfAnEarlierOneRepeatsNoNumber`,
+  `TestTwoRecoveriesAtOneReadingOfTheClockGiveOtherNumbers`.
 - **Limit:** Run `recover` twice on the same disks, anchors and configuration, at the same reading of the clock. Nothing tells the
-  second run that it is not the first, which must go on under the same genesis. So both give the same numbers. That is a rollback of
+  second run that it is not the first, which must go on under the same genesis. So both draw from one range, and their numbers meet
+  by chance: about once in 7 if each gave receipts for an hour at full load, or once in 4,000 if the clock was behind. That is a rollback of
   every disk and every anchor, as in bug 418.

@@ -87,6 +87,9 @@ func (p *process) openLibrary(genesis *statecopy.Genesis, listen netip.AddrPort)
 	c.Miner.GasCeil, c.EngineMaxReorgDepth, c.RPCEVMTimeout = evm.HeaderGasLimit, 0, engineapi.ReadTimeout
 	c.EthDiscoveryURLs, c.SnapDiscoveryURLs, c.TxPool.NoLocals = nil, nil, true
 	backend, err := p.startWatched(stack, &c)
+	if err == nil {
+		err = genesis.MarkScheme(backend.ChainDb()) // Release 6 did not, and keelhaul leave may hand this database on.
+	}
 	if err != nil {
 		return nil, errors.Join(err, stack.Close())
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
@@ -13,8 +14,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 )
 
-// SealFarewell gives the engine of a chain that leaves all blocks up to its last, and then one in which the filler burns its ether.
-// The filler's key is public, and only the sequencers have kept anybody from spending that. The Engine is of no use afterwards.
+// devEpoch is how far apart the blocks are that geth --dev calls finalized. It makes no block unless it has the last of those.
+const devEpoch = 32
+
+// SealFarewell gives the engine of a chain that leaves all blocks up to its last, and then one in which the filler burns its ether,
+// and which shares the last fees. The filler's key is public, and only the sequencers have kept anybody from spending that.
+// The Engine is of no use afterwards.
 func (e *Engine) SealFarewell(ctx context.Context, last blockstore.ID) (BlockID, error) {
 	defer e.seals.close()
 	if err := e.catchUp(ctx, last); err != nil {
@@ -23,17 +28,46 @@ func (e *Engine) SealFarewell(ctx context.Context, last blockstore.ID) (BlockID,
 	var parent struct{ Timestamp hexutil.Uint64 }
 	var nonce hexutil.Uint64
 	var balance hexutil.Big
+	var vault hexutil.U256
 	err := errors.Join(e.Client.Call(ctx, &parent, "eth_getHeaderByHash", last.Hash),
 		e.Client.Call(ctx, &nonce, "eth_getTransactionCount", genesis.Filler, last.Hash),
-		e.Client.Call(ctx, &balance, "eth_getBalance", genesis.Filler, last.Hash))
+		e.Client.Call(ctx, &balance, "eth_getBalance", genesis.Filler, last.Hash),
+		e.Client.Call(ctx, &vault, "eth_getBalance", payments.FeeVault, last.Hash))
 	if err != nil {
 		return BlockID{}, err
 	}
 	order := &engineapi.Order{Parent: last.Hash, Extra: []byte("left keelhaul")}
 	order.Context = engineapi.Context{Number: uint64(last.Number) + 1, Time: uint64(parent.Timestamp) + 1, Coinbase: payments.FeeVault}
 	order.Legs = []engineapi.Leg{{From: genesis.Filler, Raw: evm.LastFiller(e.genesis.Chains[e.chain].ChainID, uint64(nonce), balance.ToInt())}}
-	if err := e.seals.call(ctx, e.Client, engineapi.MethodSeal, order, new(engineapi.Sealed)); err != nil {
-		return BlockID{}, err
+	order.Payments = e.lastFees(last, uint256.Int(vault))
+	kept, err := e.Client.Kept(ctx)
+	for err == nil {
+		var head BlockID
+		if err = e.seals.call(ctx, e.Client, engineapi.MethodSeal, order, new(engineapi.Sealed)); err == nil {
+			head, err = e.Client.BlockAt(ctx, "latest")
+		}
+		if finalized := order.Number / devEpoch * devEpoch; err == nil && (finalized == 0 || finalized >= kept.Blocks) {
+			return head, nil
+		}
+		next := &engineapi.Order{Parent: head.Hash, Extra: order.Extra}
+		next.Context = engineapi.Context{Number: order.Number + 1, Time: order.Time + 1, Coinbase: order.Coinbase}
+		order = next
 	}
-	return e.Client.BlockAt(ctx, "latest")
+	return BlockID{}, err
+}
+
+// lastFees returns the credits with which the block after last would have shared what the fee vault has gained.
+func (e *Engine) lastFees(last blockstore.ID, vault uint256.Int) evm.Credits {
+	b := e.blocks.Current(last.Number)
+	if b == nil || b.Header.Payments == "" {
+		return nil
+	}
+	h, paid := b.Header, payments.Decode(b.Header.Payments)
+	if _, isOverpaid := vault.SubOverflow(&vault, &paid.FeesTotal); isOverpaid {
+		return nil
+	}
+	next := paid.Next(&e.genesis.Chains[e.chain], vault, nil)
+	next.Operator = paid.Operator
+	h.Payments = next.Encode()
+	return h.Credits(e.genesis)
 }

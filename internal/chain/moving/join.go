@@ -24,6 +24,8 @@ type Import struct {
 	// Senders counts the accounts without code, and Ether sums their balances.
 	Senders int
 	Ether   uint256.Int
+	// LastTime is the timestamp of the old chain's last block, or 0 if that is unknown.
+	LastTime uint64
 
 	dump  *evm.Dump
 	table *accounts.Table
@@ -31,7 +33,7 @@ type Import struct {
 
 // NewImport takes a dump that has been adapted.
 func NewImport(dump *evm.Dump) *Import {
-	i := &Import{Root: dump.Root(), dump: dump, table: accounts.New(genesis.Funding{})}
+	i := &Import{Root: dump.Root(), LastTime: dump.LastTime, dump: dump, table: accounts.New(genesis.Funding{})}
 	dump.Accounts(func(address common.Address, nonce uint64, balance *uint256.Int, hasCode bool) {
 		if hasCode { // A table does not follow a contract's ether.
 			i.table.Bring(address, accounts.Account{BroughtCode: true})

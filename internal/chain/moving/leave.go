@@ -2,6 +2,7 @@ package moving
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,13 +13,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
-	"github.com/keelhaul/keelhaul/internal/chain/salvage"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
@@ -26,17 +23,17 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// ErrBehind is wrapped by the error for a disk that lacks final blocks.
-var ErrBehind = errors.New("final transactions would be undone, and withdrawn ether would be back on the chain")
-
 // A Departure makes a directory for stock geth from one disk of an EVM chain. It needs no running node, and changes no disk.
 type Departure struct {
 	Genesis *genesis.Genesis
 	Chain   int
 	// From is the data directory of a stopped node, or a member's or a backup's copy. ImportDir is as in config.Network.
 	From, ImportDir string
-	// Final is the chain's last final block, which From must have, or nil.
-	Final *blockstore.ID
+	// Final is the chain's last final block, or nil if that is unknown. From must have it, unless MayLoseBlocks.
+	Final         *blockstore.ID
+	MayLoseBlocks bool
+	// Confirm, unless it is nil, is called before the long part of the work, and again before Out appears. An error stops both.
+	Confirm func(context.Context) error
 	// Program is the engine's.
 	Program string
 	// Out must not exist. It appears at once, when it is whole.
@@ -45,88 +42,76 @@ type Departure struct {
 	Progress func(reached, last promise.BlockNumber)
 }
 
-// Run returns the head of the new directory, which is the block after the chain's last.
-func (d *Departure) Run(ctx context.Context) (head geth.BlockID, err error) {
+// A Result describes the new directory.
+type Result struct {
+	// First is its first block with receipts and logs, and Last the chain's last block in the network. Some more lead to Head.
+	First, Last promise.BlockNumber
+	Head        geth.BlockID
+	// Doubts describes the ether that its blocks move to or from the ledger, if those may not be final.
+	Doubts []string
+}
+
+// Run makes the new directory.
+func (d *Departure) Run(ctx context.Context) (result Result, err error) {
 	if _, err := os.Lstat(d.Out); !errors.Is(err, os.ErrNotExist) {
-		return head, fmt.Errorf("%s exists, and may have later blocks; name a new directory", d.Out)
+		return result, fmt.Errorf("%s exists, and may have later blocks; name a new directory", d.Out)
 	}
 	draft := d.Out + ".draft"
 	if err := errors.Join(os.RemoveAll(draft), os.MkdirAll(draft, 0o700)); err != nil {
-		return head, err
+		return result, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(draft)) }()
 	copied, engineDir := filepath.Join(draft, "blocks"), filepath.Join(draft, "engine")
-	last, err := d.copyBlocks(copied)
+	h, err := d.copyBlocks(copied)
+	if err == nil && d.Confirm != nil {
+		err = d.Confirm(ctx)
+	}
 	if err == nil {
-		head, err = d.execute(ctx, copied, engineDir, last)
+		result, err = d.execute(ctx, copied, engineDir, h)
 	}
 	for _, own := range []string{engineapi.LegsSocket, engineapi.StateSocket, engineapi.JWTFile} {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(engineDir, own)))
 	}
+	if err == nil && d.Confirm != nil {
+		err = d.Confirm(ctx)
+	}
 	if err == nil {
-		err = os.Rename(engineDir, d.Out)
+		err = errors.Join(os.Chmod(engineDir, 0o700), os.Rename(engineDir, d.Out))
 	}
 	if err != nil {
-		return head, err
+		return result, err
 	}
-	return head, disk.OS.SyncDir(filepath.Dir(d.Out))
+	return result, disk.OS.SyncDir(filepath.Dir(d.Out))
 }
 
-// copyBlocks checks the sealed blocks, and writes them to a directory with the copy of the state that they need.
-func (d *Departure) copyBlocks(dir string) (last blockstore.ID, err error) {
-	lock, err := disk.TryLockDir(d.From)
-	if err != nil {
-		return last, fmt.Errorf("%s: %w; stop its node first", d.From, err)
-	}
-	defer lock.Close()
-	stopped, err := salvage.OpenStopped(disk.OS, d.Genesis, d.Chain, d.From)
-	if err != nil {
-		return last, err
-	}
-	defer stopped.Close()
-	rules := &d.Genesis.Chains[d.Chain]
-	if stopped.Saved.Final.ChainID != rules.ChainID || stopped.Last() == 0 {
-		return last, fmt.Errorf("%s has no blocks of %s", d.From, rules.Name)
-	}
-	history := salvage.Salvage{Genesis: d.Genesis, Chain: d.Chain, Disks: []*salvage.StoppedDisk{stopped}}
-	if d.Final != nil {
-		if stopped.Last() < d.Final.Number {
-			return last, fmt.Errorf("%s ends with block %d, and block %d is final: %w", d.From, stopped.Last(), d.Final.Number, ErrBehind)
-		}
-		history.Final = map[promise.BlockNumber]common.Hash{d.Final.Number: d.Final.Hash}
-	}
-	remains, err := history.Run()
-	if err != nil {
-		return last, err
-	}
-	if d.Final != nil && remains.LastProven() != d.Final.Number { // A disk that proves a later block is from before a recovery.
-		return last, fmt.Errorf("%s is damaged or has another history than the final block %d: %w", d.From, d.Final.Number, ErrBehind)
-	}
-	header := remains.Head()
-	if header.Number < stopped.Last() {
-		return last, fmt.Errorf("%s is damaged: its blocks lead only to %d of %d; take another node's directory, or a member's copy",
-			d.From, header.Number, stopped.Last())
-	}
-	return blockstore.ID{Number: header.Number, Hash: header.Hash(d.Genesis)}, remains.Write(disk.OS, dir, config.DefaultTuning().RetainMiB<<20)
-}
-
-// execute runs an engine in a new directory, until that has all blocks and the one that ends the chain's time in the network.
-func (d *Departure) execute(ctx context.Context, copied, dir string, last blockstore.ID) (head geth.BlockID, err error) {
+// execute runs an engine in a new directory, until that has all blocks and those that end the chain's time in the network.
+func (d *Departure) execute(ctx context.Context, copied, dir string, h history) (result Result, err error) {
+	last := h.last
 	blocks, states := blockstore.New(d.Genesis, filepath.Join(copied, copies.BlocksDir), disk.Options{}), &stoppedDisk{
-		state: copies.NewStateFile(disk.OS, copied), first: copies.NewStateFile(disk.OS, d.ImportDir),
+		state: copies.NewStateFile(disk.OS, copied), first: copies.NewStateFile(disk.OS, cmp.Or(h.importDir, d.ImportDir)),
 	}
 	defer blocks.Close()
 	if err := errors.Join(blocks.Load(), states.state.Load()); err != nil {
-		return head, err
+		return result, err
 	}
 	for b := blocks.Confirm(last); b != nil; {
 		b = blocks.Confirm(b.Parent())
+	}
+	lacksFirstState := d.Genesis.Chains[d.Chain].HasBroughtState() && h.importDir == ""
+	if lacksFirstState || blocks.CompleteFrom(last.Number) > 1 {
+		old, err := d.oldEngine()
+		if err == nil && old != "" {
+			err = copyEngine(old, dir)
+		}
+		if err != nil {
+			return result, err
+		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	client, stop, err := d.startEngine(ctx, dir)
 	if err != nil {
-		return head, err
+		return result, err
 	}
 	defer func() { err = errors.Join(err, stop()) }()
 	go func() {
@@ -138,7 +123,13 @@ func (d *Departure) execute(ctx context.Context, copied, dir string, last blocks
 	}()
 	engine := geth.NewEngine(client, d.Genesis, d.Chain, blocks, slog.New(slog.DiscardHandler))
 	engine.Disk = states
-	return engine.SealFarewell(ctx, last)
+	result = Result{Last: last.Number, Doubts: h.doubts}
+	if result.Head, err = engine.SealFarewell(ctx, last); err != nil {
+		return result, err
+	}
+	kept, err := client.Kept(ctx)
+	result.First = promise.BlockNumber(kept.Blocks)
+	return result, err
 }
 
 // startEngine returns once an engine answers in a directory.

@@ -24,6 +24,7 @@ type StoppedDisk struct {
 	fsys           disk.FS
 	dir            string
 	checkpointPath string // empty if there is no intact checkpoint
+	isArchive      bool
 	blocks         *blockstore.Store
 	state          *copies.StateFile
 	log            *disk.Log // nil in a copy
@@ -56,9 +57,10 @@ func OpenStopped(fsys disk.FS, g *genesis.Genesis, chain int, dir string) (*Stop
 	case !errors.Is(err, disk.ErrNoRecord):
 		return nil, err
 	}
-	var err error
+	var err, errOfMark error
+	d.isArchive, errOfMark = store.HasArchiveMark(fsys, dir)
 	d.received, err = store.ReadReceived(dir, options)
-	if err := errors.Join(d.blocks.Load(), d.blocks.Err(), d.state.Load(), err); err != nil {
+	if err := errors.Join(d.blocks.Load(), d.blocks.Err(), d.state.Load(), err, errOfMark); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil

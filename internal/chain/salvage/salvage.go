@@ -388,6 +388,29 @@ func salvageOptions(fsys disk.FS, retainBytes int64) disk.Options {
 	return options
 }
 
+// firstUnpruned returns the first block to keep. An old copy may have blocks before a gap that every later disk has pruned, and a
+// node that had those would call that gap lost. An archive's blocks always stay.
+func (r *Remains) firstUnpruned() promise.BlockNumber {
+	head := r.Head().Number
+	firstOf := func(d *StoppedDisk) promise.BlockNumber { return max(1, d.blocks.Oldest()) }
+	var highestFirst promise.BlockNumber
+	for _, d := range r.Disks {
+		if firstOf(d) <= head {
+			highestFirst = max(highestFirst, firstOf(d))
+		}
+	}
+	floor := max(1, highestFirst)
+	for isExtended := true; isExtended; {
+		isExtended = false
+		for _, d := range r.Disks {
+			if d.blocks.Oldest() > 0 && firstOf(d) < floor && (d.Last()+1 >= floor || d.isArchive) {
+				floor, isExtended = firstOf(d), true
+			}
+		}
+	}
+	return floor
+}
+
 // Write durably writes the accounts and all surviving blocks into an empty directory. That directory then serves as a
 // keeper's copy, or as the chain's data directory.
 func (r *Remains) Write(fsys disk.FS, dir string, retainBytes int64) error {
@@ -395,7 +418,7 @@ func (r *Remains) Write(fsys disk.FS, dir string, retainBytes int64) error {
 		return err
 	}
 	blocks := blockstore.New(r.Genesis, filepath.Join(dir, copies.BlocksDir), salvageOptions(fsys, retainBytes))
-	if err := errors.Join(r.walk(1, blocks.Add), r.writeIndex(fsys, dir, blocks), blocks.Sync(), blocks.Close(), r.writeEngineState(fsys, dir)); err != nil {
+	if err := errors.Join(r.walk(r.firstUnpruned(), blocks.Add), r.writeIndex(fsys, dir, blocks), blocks.Sync(), blocks.Close(), r.writeEngineState(fsys, dir)); err != nil {
 		return err
 	}
 	if r.state.LastFinal() == 0 && r.Genesis.Chains[r.Chain].HasBroughtState() { // Its nodes take that from the configuration.

@@ -28,6 +28,12 @@ func KeepForGood(dir string) error {
 	return disk.WriteFile(filepath.Join(dir, archiveFile), func(io.Writer) error { return nil })
 }
 
+// HasArchiveMark reports whether KeepForGood has marked a directory that no Store has open.
+func HasArchiveMark(fsys disk.FS, dir string) (bool, error) {
+	marks, err := disk.ListOn(fsys, dir, archiveFile)
+	return len(marks) > 0, err
+}
+
 // IsKeptForGood reports whether KeepForGood has marked a data directory.
 func IsKeptForGood(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, archiveFile))

@@ -22,6 +22,10 @@ import (
 // A Dump is the state that a running chain brings, in memory. It becomes that of the chain's block 0.
 type Dump struct {
 	accounts map[common.Address]*dumpedAccount
+	// LastTime is the timestamp of the last block, if the contract of EIP-4788 has noted that, and otherwise 0.
+	LastTime uint64
+	// Dropped is the ether that Adapt has found at the addresses which the network uses itself.
+	Dropped uint256.Int
 }
 
 type dumpedAccount struct {
@@ -49,7 +53,7 @@ const maxBroughtNonce = 1<<63 - 1
 // ReadDump reads what `geth dump` has printed, and fails unless that is the whole state with a root. It calls progress with the
 // number of accounts so far.
 func ReadDump(in io.Reader, root common.Hash, progress func(accounts int)) (*Dump, error) {
-	lines, d := json.NewDecoder(in), &Dump{map[common.Address]*dumpedAccount{}}
+	lines, d := json.NewDecoder(in), &Dump{accounts: map[common.Address]*dumpedAccount{}}
 	var first dumpLine
 	if err := lines.Decode(&first); err != nil || first.Root == (common.Hash{}) || first.Address != nil {
 		return nil, errors.New("it does not begin as the output of geth dump does")
@@ -81,8 +85,20 @@ func (d *Dump) add(line *dumpLine) {
 	storage := make(map[common.Hash]common.Hash, len(line.Storage))
 	for key, value := range line.Storage {
 		storage[key] = common.HexToHash(value)
+		if *line.Address == params.BeaconRootsAddress {
+			d.LastTime = max(d.LastTime, timeInBeaconRoots(key, storage[key]))
+		}
 	}
 	d.accounts[*line.Address] = newDumpedAccount(line.Nonce, &line.Balance, line.Code, storage)
+}
+
+// timeInBeaconRoots returns the timestamp in a slot of the contract of EIP-4788, or 0 if that holds a root.
+func timeInBeaconRoots(key, value common.Hash) uint64 {
+	const ringLength = 8191
+	if slot, time := key.Big(), value.Big(); slot.IsUint64() && time.IsUint64() && time.Uint64()%ringLength == slot.Uint64() {
+		return time.Uint64()
+	}
+	return 0
 }
 
 func newDumpedAccount(nonce uint64, balance *uint256.Int, code []byte, storage map[common.Hash]common.Hash) *dumpedAccount {
@@ -104,15 +120,19 @@ func (d *Dump) Root() common.Hash {
 var ErrDelegated = errors.New("it has delegated its code by EIP-7702, which no chain of Keelhaul supports")
 
 // Adapt adds what every EVM chain needs, and fails if the state cannot be such a chain's. The contracts that Ethereum calls in each
-// block are replaced, and keep their ether. Any other account stays as it is.
+// block are replaced, and keep their ether, as does a usual contract's address that has only been paid. Anybody can pay
+// the network's own addresses too, and a chain that has left a network has them. They begin anew. Any other account stays as it is.
 func (d *Dump) Adapt(clearsDelegations bool) error {
+	for _, address := range genesis.Reserved {
+		if a := d.accounts[address]; a != nil {
+			d.Dropped.Add(&d.Dropped, a.Balance)
+			delete(d.accounts, address)
+		}
+	}
 	var sum uint256.Int
 	for address, a := range d.accounts {
 		if _, overflows := sum.AddOverflow(&sum, a.Balance); overflows || sum.BitLen() > maxBroughtBits {
 			return fmt.Errorf("its balances add up to 2^%d wei or more", maxBroughtBits)
-		}
-		if slices.Contains(genesis.Reserved, address) {
-			return fmt.Errorf("it has an account at %s, which Keelhaul needs for itself", address)
 		}
 		if _, isDelegated := types.ParseDelegation(a.code); isDelegated && !clearsDelegations {
 			return fmt.Errorf("%s: %w", address, ErrDelegated)
@@ -128,7 +148,8 @@ func (d *Dump) Adapt(clearsDelegations bool) error {
 	}
 	for address, own := range systemAccounts(&genesis.Chain{GuardsVault: true}) {
 		balance, brought := uint256.MustFromBig(own.Balance), d.accounts[address]
-		if brought != nil && !slices.Contains(calledByEthereum, address) {
+		isInUse := brought != nil && (len(brought.code) > 0 || brought.Nonce > 0)
+		if isInUse && !slices.Contains(calledByEthereum, address) {
 			continue
 		} else if brought != nil {
 			balance = brought.Balance

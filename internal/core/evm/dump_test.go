@@ -1,8 +1,11 @@
 package evm
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"math/big"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,7 +18,7 @@ import (
 
 // dumpOf returns what geth would print for some accounts, and their root.
 func dumpOf(t *testing.T, lines ...string) (string, common.Hash) {
-	d := Dump{map[common.Address]*dumpedAccount{}}
+	d := Dump{accounts: map[common.Address]*dumpedAccount{}}
 	for _, text := range lines {
 		var line dumpLine
 		if err := json.Unmarshal([]byte(text), &line); err != nil {
@@ -65,8 +68,8 @@ func TestAStateThatNoChainCanHaveIsRefused(t *testing.T) {
 		return d
 	}
 	for line, wanted := range map[string]string{
-		account(genesis.DepositVault, `"balance":"1"`):                                   "needs for itself",
-		account(genesis.Filler, `"nonce":1`):                                             "needs for itself",
+		account(genesis.DepositVault, `"balance":"1"`):                                   "<nil>",
+		account(genesis.Filler, `"nonce":1`):                                             "<nil>",
 		account(common.Address{3}, `"balance":"`+new(uint256.Int).SetAllOne().Dec()+`"`): "2^120 wei",
 		delegated: "EIP-7702",
 		account(params.WithdrawalQueueAddress, `"code":"0xfe"`): "<nil>",
@@ -100,5 +103,44 @@ func TestAStateThatNoChainCanHaveIsRefused(t *testing.T) {
 	})
 	if err != nil || nonces != "71" {
 		t.Errorf("without the delegation, the senders have the nonces %s, and the error is %v", nonces, err)
+	}
+}
+
+func adapted(t *testing.T, lines ...string) *Dump {
+	text, root := dumpOf(t, lines...)
+	d, err := ReadDump(strings.NewReader(text), root, func(int) {})
+	if err == nil {
+		err = d.Adapt(false)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+func TestAStrangersWeiStopsNoImportAndRemovesNoContract(t *testing.T) {
+	lines := []string{user}
+	for _, address := range genesis.Reserved {
+		lines = append(lines, account(address, `"balance":"1","nonce":3`))
+	}
+	if d := adapted(t, lines...); d.Root() != adapted(t, user).Root() || d.Dropped.Uint64() != 3 {
+		t.Errorf("the network's own accounts have not begun anew, or %s wei were dropped", d.Dropped.Dec())
+	}
+	for address, usual := range systemAccounts(&genesis.Chain{GuardsVault: true}) {
+		a := adapted(t, account(address, `"balance":"1"`)).accounts[address]
+		if !slices.Contains(genesis.Reserved, address) && (!bytes.Equal(a.code, usual.Code) || a.Nonce != usual.Nonce || a.Balance.Uint64() != 1) {
+			t.Errorf("%s has %d bytes of code, and %+v", address, len(a.code), a.StateAccount)
+		}
+	}
+}
+
+func TestADumpTellsTheTimeOfItsLastBlock(t *testing.T) {
+	slot := func(key, value int64) string {
+		return fmt.Sprintf(`"%s":"%x"`, common.BigToHash(big.NewInt(key)), value)
+	}
+	const last = 1_800_000_000
+	slots := strings.Join([]string{slot(last%8191, last), slot((last-9)%8191, last-9), slot(last%8191+8191, 2*last)}, ",")
+	if d := adapted(t, account(params.BeaconRootsAddress, `"code":"0x00","storage":{`+slots+`}`)); d.LastTime != last {
+		t.Errorf("the time is %d", d.LastTime)
 	}
 }

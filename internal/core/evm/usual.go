@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
 )
 
 // usualFile has the accounts that the deployments of some contracts leave on Ethereum. It is part of block 0 of existing chains, so it
@@ -23,6 +24,13 @@ var usualContracts = sync.OnceValue(func() (alloc types.GenesisAlloc) {
 	}
 	return alloc
 })
+
+// IsUsualContract reports whether an EVM chain may begin with a contract at an address that can create others, call them, or keep
+// its users' state.
+func IsUsualContract(address common.Address) bool {
+	_, isUsual := usualContracts()[address]
+	return isUsual || address == params.DeterministicFactoryAddress
+}
 
 // storageRoot returns the root of an account's storage, in which no value is zero.
 func storageRoot(storage map[common.Hash]common.Hash) common.Hash {

@@ -76,7 +76,7 @@ type nodeStatus struct {
 	Unheard  []string
 	Replicas *protocol.ReplicaList
 
-	// These fields come from a gateway.
+	// These fields come from a gateway. A member and an oracle fill Unreachable too.
 	Unreachable, Full            []string
 	Connections, ConnectionLimit int64
 	// otherScheme is set for a node that has answered, but not by the scheme that network.toml gives.

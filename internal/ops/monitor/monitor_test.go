@@ -99,6 +99,9 @@ func TestProblems(t *testing.T) {
 		"gateway cannot reach the HTTP port of quay, oracle": func(s []*nodeStatus) {
 			s[gateway].Unreachable = []string{"quay", "oracle"}
 		},
+		"oracle cannot reach the HTTP port of member": func(s []*nodeStatus) {
+			s[oracle].Unreachable = []string{"member"}
+		},
 		"quay could not restart, because its TLS keys or certificates cannot be loaded": func(s []*nodeStatus) {
 			s[quay].BadCertificates = true
 		},

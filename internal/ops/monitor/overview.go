@@ -162,7 +162,7 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 	o.checkLists(nodes, statuses)
 	o.checkSigners(byRole[config.Sequencer], len((&config.Topology{Nodes: nodes}).Of(config.Sequencer)))
 	o.checkCertificates(network, now, statuses)
-	o.checkReach(slices.Concat(byRole[config.Sequencer], byRole[config.Settlement], byRole[config.Gateway]))
+	o.checkReach(slices.Concat(byRole[config.Sequencer], byRole[config.Settlement], byRole[config.Oracle], byRole[config.Gateway]))
 	o.checkFitness(newSurvey(nodes, statuses))
 	o.checkCrowding(byRole[config.Gateway])
 	o.noteSlowNodes(statuses)

@@ -70,7 +70,7 @@ type savedChains struct {
 
 // ChainsText returns the content of ChainsFile for the chains of g.
 func ChainsText(g *genesis.Genesis) []byte {
-	return append(must(json.MarshalIndent(savedChains{g.Hash(), *g.Registry()}, "", "  ")), '\n')
+	return jsonText(savedChains{g.Hash(), *g.Registry()})
 }
 
 // SaveChains writes ChainsFile.

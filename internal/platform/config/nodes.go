@@ -40,6 +40,9 @@ type NewNode struct {
 	HTTPPort, PeerPort int
 	// Adjust is optional, and sets the entry's other fields.
 	Adjust func(*Node)
+
+	// hasOldName is set for the node of a chain that exists, whose name may be any that a genesis allows.
+	hasOldName bool
 }
 
 // AddNode adds a node to the configuration directory dir, and issues its certificate. A sequencer also gets a signing
@@ -91,7 +94,7 @@ func (n *Network) entryFor(wanted NewNode) (entry Node, err error) {
 	if peers := n.Of(wanted.Role); len(peers) > 0 {
 		entry.HTTPS = peers[0].HTTPS
 	}
-	if !nodeName.MatchString(entry.Name) && !entry.IsStandby() {
+	if !nodeName.MatchString(entry.Name) && !entry.IsStandby() && !wanted.hasOldName {
 		return entry, fmt.Errorf("%q is no name for a %s; use up to 63 small letters, digits and hyphens",
 			entry.Name, entry.Role)
 	}

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,8 +28,10 @@ type Notes struct {
 	Retired []common.Address `json:"retired,omitempty"`
 	// Discarded has each key that was given up while it was not registered.
 	Discarded []common.Address `json:"discarded,omitempty"`
-	// Operator is the last key that was ordered to become the operator's.
+	// Operator is the last key that was ordered to become the operator's. Only the commands of release 6 rely on it.
 	Operator common.Address `json:"operator,omitzero"`
+	// Orders has the last order of each kind. It is kept in OrdersFile.
+	Orders map[string]OrderNote `json:"-"`
 	// Release is the latest whose start was ordered.
 	Release genesis.Release `json:"release,omitempty"`
 	// Pauses has the last ordered pause, or confirmed resumption, of each chain, by its name.
@@ -56,19 +59,35 @@ func (notes *Notes) AddSigner(address common.Address) {
 // ReadNotes returns the notes, which are empty if there is no file.
 func (n *Network) ReadNotes(fsys disk.FS) (*Notes, error) {
 	notes := &Notes{Pauses: map[string]PauseNote{}, Deposits: map[common.Hash]uint64{}, DepositTags: map[common.Hash][]uint64{}}
-	path := filepath.Join(n.Dir, NotesFile)
+	notes.Orders = map[string]OrderNote{}
+	if err := cmp.Or(n.readNote(fsys, NotesFile, notes), n.readNote(fsys, OrdersFile, &notes.Orders)); err != nil {
+		return nil, err
+	}
+	if notes.Orders == nil { // The file says null.
+		notes.Orders = map[string]OrderNote{}
+	}
+	if notes.Operator != (common.Address{}) && notes.Operator != notes.Orders[OperatorOrder].Address {
+		notes.NoteOperator(OrderNote{Address: notes.Operator})
+	}
+	return notes, nil
+}
+
+func (n *Network) readNote(fsys disk.FS, name string, into any) error {
+	path := filepath.Join(n.Dir, name)
 	text, err := readSmallFile(fsys, path)
 	if err == nil {
 		text, err = io.ReadAll(textfile.NewReader(bytes.NewReader(text)))
 	}
 	if err == nil {
-		err = json.Unmarshal(text, notes)
+		err = json.Unmarshal(text, into)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("read %s: %w; put a good copy in its place, or else move it away", path, err)
+		return fmt.Errorf("read %s: %w; put a good copy in its place, or else move it away", path, err)
 	}
-	return notes, nil
+	return nil
 }
+
+func jsonText(value any) []byte { return append(must(json.MarshalIndent(value, "", "  ")), '\n') }
 
 // Note durably changes the notes.
 func (n *Network) Note(change func(*Notes)) error {
@@ -87,5 +106,9 @@ func (n *Network) noteLocked(change func(*Notes)) error {
 		return err
 	}
 	change(notes)
-	return replaceFile(filepath.Join(n.Dir, NotesFile), append(must(json.MarshalIndent(notes, "", "  ")), '\n'), 0o644)
+	// The operator in NotesFile counts if the files differ, so that one is written first.
+	if err := replaceFile(filepath.Join(n.Dir, NotesFile), jsonText(notes), 0o644); err != nil || len(notes.Orders) == 0 {
+		return err
+	}
+	return replaceFile(filepath.Join(n.Dir, OrdersFile), notes.OrdersText(), 0o644)
 }

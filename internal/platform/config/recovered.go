@@ -7,11 +7,11 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/BurntSushi/toml"
 	"github.com/ethereum/go-ethereum/common"
@@ -39,11 +39,15 @@ func (n *Network) NewSigners() (addresses []common.Address, files map[string][]b
 	return addresses, files, nil
 }
 
-// PlaceChain adds a chain's node to a successor's topology, on the host of the first member. It writes nothing, and adds
-// the node's certificates to files.
-func (n *Network) PlaceChain(next *Topology, name string, files map[string][]byte) (Node, error) {
-	host, _, _ := net.SplitHostPort(n.Of(Settlement)[0].HTTP) // Load has checked the address.
-	node, err := (&Network{Dir: n.Dir, Topology: *next}).entryFor(NewNode{Name: name, Role: ChainRole, Host: host})
+// PlaceChain adds a chain's node to a successor's topology, on the first host of a member that has a free port. It writes nothing,
+// and adds the node's certificates to files. It revokes all earlier ones, which a removed team may have.
+func (n *Network) PlaceChain(next *Topology, name string, files map[string][]byte) (node Node, err error) {
+	for _, member := range n.Of(Settlement) {
+		wanted := NewNode{Name: name, Role: ChainRole, Host: member.Host(), hasOldName: true}
+		if node, err = (&Network{Dir: n.Dir, Topology: *next}).entryFor(wanted); err == nil {
+			break
+		}
+	}
 	if err != nil {
 		return node, err
 	}
@@ -51,7 +55,9 @@ func (n *Network) PlaceChain(next *Topology, name string, files map[string][]byt
 	if err != nil {
 		return node, err
 	}
-	issuer.issue(files, node, 0)
+	now := time.Now()
+	issuer.issue(files, node, uint64(now.Unix()))
+	next.RevokeUpTo(name, now)
 	if node.HTTPS && files[TrustFile] == nil {
 		files[TrustFile] = n.trustedCertificatesExcept(name)
 	}

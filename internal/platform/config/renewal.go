@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // A revocation is a node's name, which revokes all certificates of that name for good, or NAME<GENERATION, which
@@ -100,6 +101,11 @@ func RevokeEarlierCertificates(dir string, names ...string) error {
 		}
 		return n.writeAuthorities(trusted)
 	})
+}
+
+// RevokeUpTo revokes the certificates of a name that were issued by some time.
+func (t *Topology) RevokeUpTo(name string, last time.Time) {
+	t.Revoked = append(slices.Clone(t.Revoked), fmt.Sprint(name, generationSeparator, last.Unix()+1))
 }
 
 // RevokeName revokes all certificates of a node that the configuration directory dir does not list.

@@ -51,6 +51,9 @@ func (l List) Find(name string) File {
 	return File{}
 }
 
+// Has reports whether a name is declared, or is that of a directory in which some are.
+func (l List) Has(name string) bool { return l.Find(name).Fate != Undeclared || l.declaresWithin(name) }
+
 // In returns the list of a directory that has this list's directory at a path, which may be a pattern.
 func (l List) In(dir string) List {
 	nested := slices.Clone(l)

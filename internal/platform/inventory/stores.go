@@ -49,7 +49,7 @@ var (
 
 	// Engine has the only copy of the receipts, the logs and the states before its node's state.v1.
 	Engine = slices.Concat(
-		files(Carried, "genesis.json", "geth/chaindata", "geth/restored", "geth/aside"),
+		files(Carried, "genesis.json", "geth/chaindata", "geth/restored", "geth/aside", "geth/chain-archive"),
 		files(Remade, "geth/*", "keystore", "jwt.hex", "*.ipc", "geth.toml"),
 	)
 
@@ -59,7 +59,7 @@ var (
 	Configuration = slices.Concat(
 		public(files(Salvaged, "genesis.json", "network.toml", "chains.json", "inheritance.bin")),
 		public(files(Carried, "*.crt", "*.archive")),
-		files(Carried, "keys", "imports", "notes.json", "joining-*"),
+		files(Carried, "keys", "imports", "notes.json", "orders.json", "joining-*"),
 		files(Remade, "shipped", "*.recovering", "*.before-recovery-*"),
 	)
 )

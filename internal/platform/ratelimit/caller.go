@@ -13,3 +13,11 @@ func CallingNode(ctx context.Context) config.Node {
 	}
 	return config.Node{}
 }
+
+// CallingWitness is CallingNode, but also names a chain's node that calls a member.
+func CallingWitness(ctx context.Context) config.Node {
+	if c := Of(ctx); c != nil && c.conn != nil && c.conn.chain.Name != "" {
+		return c.conn.chain
+	}
+	return CallingNode(ctx)
+}

@@ -226,6 +226,8 @@ type conn struct {
 	session atomic.Pointer[Session]
 	// caller is the gateway or oracle at the other end of an HTTP connection, or zero for any other client.
 	caller config.Node
+	// chain is the chain's node at the other end of a member's connection. It may be another team's, and keeps its address's limits.
+	chain config.Node
 	// unread holds the byte that showed whether the client speaks TLS, until Read has returned it.
 	unread []byte
 	// messages measures the connection against quietRate.

@@ -72,16 +72,21 @@ func (c *conn) negotiate(public *tls.Config) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	// No other node has a reason to call, so any other stays within the limits of its address.
-	if caller.Role == config.Gateway || (caller.Role == config.Oracle && port.self.Role == config.Settlement) {
+	// No other node has a reason to call much, so any other stays within the limits of its address.
+	switch isAtMember := port.self.Role == config.Settlement; {
+	case caller.Role == config.Gateway || (caller.Role == config.Oracle && isAtMember):
 		c.caller = caller
 		c.countForNode(caller.Name)
-		go func() {
-			if port.identity.AwaitRevocation(c.ctx, secure) {
-				c.abort()
-			}
-		}()
+	case caller.Role == config.ChainRole && isAtMember: // One that waits to be listed answers as a witness here.
+		c.chain = caller
+	default:
+		return secure, nil
 	}
+	go func() {
+		if port.identity.AwaitRevocation(c.ctx, secure) {
+			c.abort()
+		}
+	}()
 	return secure, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,6 +41,8 @@ type testPort struct {
 	network *config.Network
 	role    config.Role
 	address string
+	// witness is the last caller's name, by CallingWitness.
+	witness *atomic.Pointer[string]
 }
 
 func serveNode(t *testing.T, network *config.Network, role config.Role, guard *PortGuard) *testPort {
@@ -48,7 +51,9 @@ func serveNode(t *testing.T, network *config.Network, role config.Role, guard *P
 	if err := errors.Join(listenErr, err); err != nil {
 		t.Fatal(err)
 	}
+	witness := new(atomic.Pointer[string])
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		witness.Store(new(CallingWitness(r.Context()).Name))
 		if !Of(r.Context()).viaNode {
 			w.WriteHeader(http.StatusForbidden)
 		}
@@ -57,7 +62,7 @@ func serveNode(t *testing.T, network *config.Network, role config.Role, guard *P
 	guard.AcceptNodes(config.Node{Name: string(role), Role: role}, identity)
 	go guard.Serve(server, listener, nil)
 	t.Cleanup(func() { server.Close() })
-	return &testPort{t, network, role, listener.Addr().String()}
+	return &testPort{t, network, role, listener.Addr().String(), witness}
 }
 
 func serveMember(t *testing.T) *testPort {
@@ -132,6 +137,16 @@ func TestOnlyACertificateOfANodeThatHasReasonToCallLiftsTheLimits(t *testing.T) 
 			if got := statusOn(conn); got != test.want {
 				t.Fatalf("%s gets the status %d, want %d", name, got, test.want)
 			}
+		}
+	}
+}
+
+func TestAMemberKnowsAChainAsAWitnessAlthoughItLiftsNoLimit(t *testing.T) {
+	member := serveMember(t)
+	for caller, want := range map[config.Role]string{config.ChainRole: "chain", config.Oracle: "oracle", config.Sequencer: ""} {
+		statusOn(member.dial(member.settingsOf(member.network, caller)))
+		if got := *member.witness.Load(); got != want {
+			t.Errorf("a %s is the witness %q", caller, got)
 		}
 	}
 }

@@ -86,7 +86,7 @@ func tell(ctx context.Context, network *config.Network, member string, seen prot
 // heard. hear returns the ticket that the node has yet to echo, or 0.
 func Listen(hear func(ctx context.Context, from string, seen *protocol.Seen) (ticket uint64, err error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		caller := ratelimit.CallingNode(r.Context())
+		caller := ratelimit.CallingWitness(r.Context())
 		if caller.Role != config.Oracle && caller.Role != config.ChainRole {
 			w.WriteHeader(http.StatusForbidden)
 			return

@@ -25,6 +25,9 @@ func (s *State) checkChainTx(tx *record.OperatorTx) error {
 	if _, err := s.rulesAfter(tx, s.genesis.TimeMs); err != nil {
 		return refusal.Malformed.Saying("%v", err)
 	}
+	if s.Release() >= genesis.Release7 {
+		return s.checkRemoval(tx)
+	}
 	return nil
 }
 

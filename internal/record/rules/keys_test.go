@@ -2,12 +2,10 @@ package rules_test
 
 import (
 	"crypto/ecdsa"
-	"encoding/binary"
 	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -18,15 +16,9 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// signOrder signs typed data. The domain's separator is written out here, so that the test does not share it with the rules.
 func signOrder(g *rulestest.Game, order *promise.OperatorOrder, key *ecdsa.PrivateKey) []byte {
-	hash, d := func(text string) []byte { return crypto.Keccak256([]byte(text)) }, g.Config.Domain()
-	separator := crypto.Keccak256(hash("EIP712Domain(string name,string version,uint256 chainId,bytes32 salt)"), hash("Keelhaul"), hash("1"),
-		common.LeftPadBytes(binary.BigEndian.AppendUint64(nil, d.ChainID), 32), d.Salt[:])
-	signature, err := crypto.Sign(crypto.Keccak256([]byte{0x19, 0x01}, separator, order.Hash().Bytes()), key)
-	rulestest.Must(g.T, err)
-	signature[64] += 27
-	return signature
+	signature := rulestest.SignOrder(g.Config.Domain(), order, key)
+	return signature[:]
 }
 
 // ordered gives a transaction the next nonce, and signs it as typed data. accepting is nil, or the key that accepts the role.

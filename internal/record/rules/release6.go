@@ -26,6 +26,8 @@ func (e *evidence) isBeforeRelease7() bool {
 // checkIsJudgedRightly returns a refusal if an action that would take effect under release 6 has another effect under release 7.
 func (e *evidence) checkIsJudgedRightly(a *record.Action) error {
 	switch {
+	case a.OperatorTx != nil:
+		return e.checkRemoval(a.OperatorTx)
 	case a.Split != nil:
 		paid, _, _ := e.checkSplit(a)
 		e.foreseesRelease7 = true

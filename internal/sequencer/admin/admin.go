@@ -184,7 +184,7 @@ func (o *Operator) Override(ctx context.Context, sign OverrideSigner, without ..
 	if err := o.checkOverride(statuses, without, pollErr); err != nil {
 		return sequencer.AdminStatus{}, err
 	}
-	return o.orderOverride(ctx, statuses, sign)
+	return o.orderOverride(ctx, statuses, sign, without)
 }
 
 // checkOverride says why the replicas with these statuses must not be overridden. pollErr is that of pollStatuses.
@@ -208,11 +208,16 @@ func (o *Operator) checkOverride(statuses []sequencer.AdminStatus, without []str
 }
 
 // orderOverride has the replicas pass one order on to settlement again and again, until a leader serves on a new log.
-func (o *Operator) orderOverride(ctx context.Context, statuses []sequencer.AdminStatus, sign OverrideSigner) (sequencer.AdminStatus, error) {
+func (o *Operator) orderOverride(
+	ctx context.Context, statuses []sequencer.AdminStatus, sign OverrideSigner, without []string,
+) (sequencer.AdminStatus, error) {
 	order := sequencer.PlanOverride(statuses)
 	order.Voters = o.network.VotersOfOverride()
 	if err := sign(ctx, order); err != nil {
 		return sequencer.AdminStatus{}, fmt.Errorf("nothing was overridden: %w", err)
+	}
+	if err := o.checkStillDue(ctx, order, without); err != nil {
+		return sequencer.AdminStatus{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, overrideWait)
 	defer cancel()
@@ -223,8 +228,26 @@ func (o *Operator) orderOverride(ctx context.Context, statuses []sequencer.Admin
 				return status, nil
 			}
 		}
+		if i := slices.IndexFunc(statuses, func(s sequencer.AdminStatus) bool { return s.Serving }); i >= 0 {
+			return sequencer.AdminStatus{}, fmt.Errorf("%s serves on the old log again, so the order is not repeated; %w", statuses[i].Name, errOverridePending)
+		}
 	}
 	return sequencer.AdminStatus{}, errOverridePending
+}
+
+// checkStillDue repeats the checks of an order that has been signed, which may have taken any time.
+func (o *Operator) checkStillDue(ctx context.Context, order *protocol.OverrideOrder, without []string) error {
+	statuses, pollErr := o.pollStatuses(ctx)
+	if err := o.checkOverride(statuses, without, pollErr); err != nil {
+		return err
+	}
+	for _, status := range statuses {
+		if !slices.Contains(order.Founders, status.Incarnation) || status.Log > order.Replaces {
+			return fmt.Errorf("nothing was overridden, because %s has started or returned since the order was drawn up, and its disk may "+
+				"make that needless; see keelhaul status, and override again if no sequencer serves", status.Name)
+		}
+	}
+	return nil
 }
 
 func errServes(name string) error {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -146,3 +147,33 @@ func TestAnOverrideWaitsForASequencerThatIsStarting(t *testing.T) {
 }
 
 func unsigned(context.Context, *protocol.OverrideOrder) error { return nil }
+
+func TestAnOverrideThatIsSignedLateIsCheckedAgain(t *testing.T) {
+	t.Parallel()
+	var cases sync.WaitGroup
+	for want, change := range map[string]func(*sequencer.AdminStatus){
+		"sequencer-3 serves":      func(s *sequencer.AdminStatus) { s.Serving = true },
+		"sequencer-3 has started": func(s *sequencer.AdminStatus) { s.Incarnation = 7 },
+	} {
+		var isSigned atomic.Bool
+		operator := operatorOfReplicas(t, func(request *sequencer.AdminRequest, status *sequencer.AdminStatus) error {
+			if request.Override != nil {
+				t.Errorf("the override was ordered, although %s", want)
+			}
+			if isSigned.Load() && status.Name == "sequencer-3" {
+				change(status)
+			}
+			return nil
+		})
+		cases.Go(func() {
+			_, err := operator.Override(t.Context(), func(context.Context, *protocol.OverrideOrder) error {
+				isSigned.Store(true)
+				return nil
+			})
+			if err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("the error is %v", err)
+			}
+		})
+	}
+	cases.Wait()
+}

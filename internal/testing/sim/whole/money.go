@@ -196,7 +196,7 @@ func (w *world) depositFromChain() {
 	w.insist(commandsWork, member, "the collateral", func() error { return call(member.URL(), &before, "keelhaul_collateral") })
 	tx := &record.OperatorTx{Kind: record.DepositEscrow, Nonce: uint64(before.OperatorNonce), Funding: must(transfer.MarshalBinary())}
 	tx.Amount.SetFromBig(transfer.Value())
-	check(tx.Sign(w.Genesis.Hash(), must(w.OperatorKey(w.operator()))))
+	w.signOrder(tx, w.operator())
 	w.insist(commandsWork, member, "a deposit", func() error {
 		return call(member.URL(), nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: tx}).Encode()))
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 )
 
 // playUpkeep is an operator's ordinary work, as docs/operating.md describes it, with a slip now and then.
@@ -99,13 +100,19 @@ func (w *world) replaceOperator() {
 	w.money.operators = append(w.money.operators, common.HexToAddress(fresh))
 	w.judge.counts["changes of the operator"]++
 	member := anyOf(w.of(config.Settlement)...)
-	var c struct{ OperatorNonce hexutil.Uint64 }
+	var c struct{ OperatorNonce, KeyChanges hexutil.Uint64 }
 	w.insist(commandsWork, member, "the collateral", func() error { return call(member.URL(), &c, "keelhaul_collateral") })
-	theft := &record.OperatorTx{Kind: record.AddSigner, Nonce: uint64(c.OperatorNonce), Signer: common.Address{1}}
-	check(theft.Sign(w.Genesis.Hash(), must(w.OperatorKey(old))))
+	theft := &record.OperatorTx{Kind: record.AddSigner, Nonce: uint64(c.OperatorNonce), Signer: common.Address{1}, KeyChange: uint64(c.KeyChanges) + 1}
+	w.signOrder(theft, old)
 	if call(member.URL(), nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: theft}).Encode())) == nil {
 		w.judge.violate(commandsWork, "a replaced key of the operator has added a signer")
 	}
+}
+
+// signOrder signs an operator transaction as the commands do.
+func (w *world) signOrder(tx *record.OperatorTx, operator common.Address) {
+	domain := w.Genesis.Domain()
+	tx.Signature = rulestest.SignOrder(domain, tx.Order(domain), must(w.OperatorKey(operator)))
 }
 
 // operators returns every key that the operator has had, oldest first.

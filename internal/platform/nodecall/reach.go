@@ -1,4 +1,4 @@
-package gateway
+package nodecall
 
 import (
 	"context"
@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/node"
-	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
 )
 
 const (
@@ -20,33 +18,36 @@ const (
 	probeRetryInterval = 100 * time.Millisecond
 )
 
-// A portProber finds out which of the HTTP ports that a gateway relays to it can connect to. A gateway that reaches
-// only the peer ports follows a leader, and yet no client can use it.
-type portProber struct {
+// A Prober finds out to which of the HTTP ports that a node needs it can connect. A gateway that reaches only the peer ports
+// follows a leader, and yet no client can use it. An oracle that reaches one member works only until that one fails.
+type Prober struct {
 	reached sync.Map // reached says for each name whether its last probe succeeded.
 }
 
-// startProbing probes the ports of the chains, the settlement members and the oracles until ctx ends.
-func startProbing(ctx context.Context, n *node.Node) *portProber {
-	p := new(portProber)
+// StartProbing probes the ports of the nodes of some roles, except its own, until ctx ends.
+func StartProbing(ctx context.Context, network *config.Network, self string, roles ...config.Role) *Prober {
+	p := new(Prober)
 	probeNewNodes := func(t *config.Topology) {
-		for _, name := range slices.Concat(t.Names(config.ChainRole), t.Names(config.Settlement), t.Names(config.Oracle)) {
-			if _, isKnown := p.reached.LoadOrStore(name, false); !isKnown {
-				go p.probe(ctx, n.Net, name)
+		for _, node := range t.Nodes {
+			if node.Name == self || !slices.Contains(roles, node.Role) {
+				continue
+			}
+			if _, isKnown := p.reached.LoadOrStore(node.Name, false); !isKnown {
+				go p.probe(ctx, network, node.Name)
 			}
 		}
 	}
-	probeNewNodes(&n.Net.Topology)
-	go n.Net.Follow(ctx.Done(), probeNewNodes)
+	probeNewNodes(&network.Topology)
+	go network.Follow(ctx.Done(), probeNewNodes)
 	return p
 }
 
-func (p *portProber) probe(ctx context.Context, network *config.Network, name string) {
+func (p *Prober) probe(ctx context.Context, network *config.Network, name string) {
 	defer p.reached.Delete(name)
 	for !network.IsRemoved(name) {
 		pause := probeRetryInterval
 		dialling, cancel := context.WithTimeout(ctx, probeTimeout)
-		conn, err := nodecall.Dial(dialling, network, name)
+		conn, err := Dial(dialling, network, name)
 		cancel()
 		if err == nil {
 			conn.Close()
@@ -61,8 +62,8 @@ func (p *portProber) probe(ctx context.Context, network *config.Network, name st
 	}
 }
 
-// unreachable returns the nodes whose last probe failed, or whose first has not ended.
-func (p *portProber) unreachable() []string {
+// Unreachable returns the nodes whose last probe failed, or whose first has not ended.
+func (p *Prober) Unreachable() []string {
 	names := []string{}
 	for name, reached := range p.reached.Range {
 		if reached != true {

@@ -1,0 +1,64 @@
+package moving
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/chain/geth"
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/inventory"
+)
+
+// Once a chain has pruned, no block before the copy of its state can be executed again. Only the node's engine has the receipts and
+// logs of those that the chain still serves, so the new directory begins as a copy of that engine's.
+
+const databaseDir = "geth/chaindata"
+
+// oldEngine returns the directory of the chain's engine that lies beside From, or "".
+func (d *Departure) oldEngine() (string, error) {
+	dir := filepath.Clean(d.From) + geth.DirSuffix
+	found, err := os.ReadFile(filepath.Join(dir, engineapi.GenesisFile))
+	if err == nil {
+		_, err = os.Stat(filepath.Join(dir, databaseDir))
+	}
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(found, evm.GenesisFile(d.Genesis, d.Chain)) {
+		return "", nil
+	}
+	return dir, err
+}
+
+// copyEngine copies an engine's database as a crash would leave it. An engine may outlive its node, and then seldom writes.
+func copyEngine(from, to string) (err error) {
+	const attempts = 5
+	for range attempts {
+		before := listFiles(filepath.Join(from, databaseDir))
+		err = os.RemoveAll(to)
+		for _, name := range []string{engineapi.GenesisFile, databaseDir} {
+			if err == nil {
+				err = inventory.CopyTree(disk.OS, filepath.Join(from, name), filepath.Join(to, name))
+			}
+		}
+		if slices.Equal(before, listFiles(filepath.Join(from, databaseDir))) {
+			return err
+		}
+	}
+	return fmt.Errorf("%s keeps changing; stop its engine", from)
+}
+
+// listFiles describes each file in a directory, so that any change shows. What it cannot read, the copy fails on.
+func listFiles(dir string) (files []string) {
+	_ = inventory.Walk(disk.OS, dir, func(name string, _ bool) error {
+		if info, err := os.Stat(filepath.Join(dir, name)); err == nil {
+			files = append(files, fmt.Sprint(name, info.Size(), info.ModTime()))
+		}
+		return nil
+	})
+	return files
+}

@@ -1,0 +1,10 @@
+# 4086. Time runs backwards on a joined chain whose old blocks were ahead of the clock
+
+- **State:** fixed
+- **Found by:** an independent check
+- **How it showed:** Block 1 was 80 s before the old chain's last, and a loan's contract reverted.
+- **Cause:** The import did not know the old time.
+- **Fix:** It reads that from the contract of EIP-4788, or from `--timestamp`. It waits up to 15 s for the clock, and otherwise says when to try
+  again. The dump of a chain without that contract does not tell the time.
+- **Cost:** A new flag.
+- **Test:** `TestADumpTellsTheTimeOfItsLastBlock`, `TestNoChainJoinsBeforeTheTimeOfItsLastBlock`.
