@@ -160,8 +160,12 @@ func (w *Watcher) Follow(ctx context.Context) error {
 			return fmt.Errorf("collect settlement block %d: %w", w.height, err)
 		}
 	}
-	if err := retry(ctx, w.oracles, func(url string) error { return w.readBalances(ctx, url) }); err != nil {
+	balances, err := w.readBalances(ctx)
+	if err != nil {
 		return fmt.Errorf("read the balances: %w", err)
+	}
+	for _, balance := range balances {
+		w.out.Balances.Add(balance)
 	}
 	w.reread(ctx)
 	if g := w.run.Genesis; g.Testing && g.FirstRelease() >= genesis.Release3 && g.Succession == nil {
@@ -185,27 +189,27 @@ func (w *Watcher) reachedGoal() bool {
 	return w.goal.closed && w.judged >= w.goal.sequence
 }
 
-// readBalances adds the beneficiaries' balances to the history. The oracle at url must have applied every collected
-// block.
-func (w *Watcher) readBalances(ctx context.Context, url string) error {
-	if height, err := w.readCollateral(ctx, url); err != nil || height+1 < w.height {
-		return errors.Join(err, errNotYet)
-	}
+// readBalances asks an oracle that has applied every collected block for the beneficiaries' balances. After a failure it goes on
+// with those that are left, since some of many calls will always fail.
+func (w *Watcher) readBalances(ctx context.Context) ([]*history.Balance, error) {
 	addresses := slices.SortedFunc(maps.Keys(w.beneficiaries), common.Address.Cmp)
-	balances := make([]history.Balance, len(addresses))
-	err := inParallel(len(addresses), func(i int) error {
-		balances[i].Address = addresses[i]
-		var account struct{ Balance, PaidOut uint256.Int }
-		if err := call(ctx, url, &account, "keelhaul_getPayouts", addresses[i]); err != nil {
-			return err
+	balances := make([]*history.Balance, len(addresses))
+	return balances, retry(ctx, w.oracles, func(url string) error {
+		if height, err := w.readCollateral(ctx, url); err != nil || height+1 < w.height {
+			return errors.Join(err, errNotYet)
 		}
-		balances[i].Paid.Add(&account.Balance, &account.PaidOut)
-		return nil
+		return inParallel(len(addresses), func(i int) error {
+			if balances[i] != nil {
+				return nil
+			}
+			var account struct{ Balance, PaidOut uint256.Int }
+			if err := call(ctx, url, &account, "keelhaul_getPayouts", addresses[i]); err != nil {
+				return err
+			}
+			balances[i] = &history.Balance{Address: addresses[i], Paid: *new(uint256.Int).Add(&account.Balance, &account.PaidOut)}
+			return nil
+		})
 	})
-	for i := 0; err == nil && i < len(balances); i++ {
-		w.out.Balances.Add(&balances[i])
-	}
-	return err
 }
 
 func (w *Watcher) now() history.Time { return history.TimeOf(time.Since(w.run.Start())) }
