@@ -1079,7 +1079,7 @@ The command removes the last three from a bug that is no longer open.
 | 3121 | [`leave` undoes final blocks unasked](3121-leave-undoes-final-blocks-unasked.md) | fixed |
 | 3122 | [`remove-chain --keeps-state` does not say that it abandons withdrawals](3122-departure-abandons-withdrawals-unnamed.md) | fixed |
 | 3123 | [A brought account with code and a known key stops its chain](3123-brought-code-with-a-key-stops-its-chain.md) | fixed |
-| 3124 | [A chain's own ether buys penalties that another chain's surety pays](3124-own-ether-bets-on-another-surety.md) | open |
+| 3124 | [A chain's own ether buys penalties that another chain's surety pays](3124-own-ether-bets-on-another-surety.md) | fixed |
 | 3125 | [In a successor, a removed chain holds up every list of open promises](3125-removed-chain-holds-up-open-promises.md) | fixed |
 | 3160 | [A fault that begins or ends just as its node dies ends the bench's run](3160-a-fault-that-meets-a-dying-node-ends-the-run.md) | fixed |
 | 3161 | [A failover during a fetch makes the follower fetch the same checkpoint again](3161-a-failover-makes-a-follower-fetch-its-checkpoint-twice.md) | fixed |
@@ -1113,5 +1113,84 @@ The command removes the last three from a bug that is no longer open.
 | 3465 | [Nodes that catch up at full load overrun the limits on time, if all share one disk](3465-catching-up-on-a-shared-disk.md) | open |
 | 3500 | [After a void position, past rewards are weighed by the wrong receipts](3500-past-rewards-take-the-wrong-receipts.md) | fixed |
 | 3501 | [A payout and a contract's payment do not count together](3501-a-payout-and-a-contracts-payment-do-not-count-together.md) | fixed |
+| 4000 | [An honored bound bundle is paid as a split](4000-kept-bundle-is-paid-as-a-split.md) | fixed |
+| 4002 | [An override lets a stolen key that has lapsed take all collateral](4002-override-revives-a-stolen-key.md) | fixed |
+| 4003 | [`replace` sends one party's leg of a bound swap alone](4003-replace-sends-half-of-a-swap.md) | fixed |
+| 4005 | [A backup with a newly joined chain reports success, and `recover` makes no network from it](4005-backup-with-a-newly-joined-chain.md) | fixed |
+| 4007 | [A successor drops an EVM chain's blocks, receipts and logs, and its plan says that no block is lost](4007-successor-drops-receipts-and-logs.md) | fixed |
+| 4012 | [A team that sees an outage of the sequencers takes its surety's worth from the escrow](4012-team-farms-an-outage.md) | fixed |
+| 4013 | [A joined chain buys many times the penalties that its surety covers](4013-joined-surety-is-oversold.md) | fixed |
+| 4014 | [A joined chain's surety pays for promises that were honored](4014-surety-pays-for-kept-promises.md) | fixed |
+| 4015 | [After an override, a split pays a bundle's cap](4015-lost-bundle-is-paid-its-cap.md) | fixed |
+| 4016 | [An honest team's surety pays for a leg that died with the sequencers](4016-surety-pays-for-undelivered-legs.md) | fixed |
+| 4017 | [A debt is never paid, although the escrow is free again](4017-debt-stays-unpaid-beside-a-free-escrow.md) | fixed |
+| 4018 | [Once an archive has a gap, a wait for a verdict gives up on a lost receipt, and never claims it](4018-wait-gives-up-on-a-claimable-receipt.md) | fixed |
+| 4019 | [A new group drops the members' `record-roots`, and so ends the late claims before an archive's gap](4019-new-group-drops-the-roots.md) | fixed |
+| 4020 | [`recover apply --out` leaves a joined chain's state out of the new configuration](4020-recovered-config-lacks-imports.md) | fixed |
+| 4026 | [An EVM chain pays its fees to the replaced operator's key](4026-evm-chain-pays-the-old-operator.md) | fixed |
+| 4029 | [A receipt came as delivered although its chain never had the leg](4029-delivered-without-its-leg.md) | fixed |
+| 4033 | [The repeat of a withdrawal is refused, although the withdrawal is made](4033-repeated-withdrawal-refused-but-made.md) | fixed |
+| 4034 | [The wait for a withdrawal ends in a refusal while its chain is away, and the withdrawal is credited](4034-withdrawal-wait-fails-in-an-outage.md) | fixed |
+| 4035 | [Two equal withdrawals are confirmed, and one is made](4035-two-equal-withdrawals-confirmed-one-made.md) | fixed |
+| 4036 | [A withdrawal is promised with a penalty of 0, and `keelhaul withdraw` then fails](4036-withdrawal-has-a-penalty-of-zero.md) | fixed |
+| 4037 | [During an upgrade, a payment that is made ends in `malformed`](4037-old-gateway-calls-a-promised-request-malformed.md) | fixed |
+| 4039 | [A request with `mustSucceed` overtook a waiting request of its own batch](4039-must-succeed-overtakes-a-waiting-request.md) | fixed |
+| 4040 | [A request with `mustSucceed` was told `insufficient_funds`, although a promised credit covered it](4040-must-succeed-is-told-insufficient-funds.md) | fixed |
+| 4044 | [`keelhaul results --from-block 0` skips every earlier result, and calls their blocks final](4044-results-from-block-zero-skips-all-history.md) | fixed |
+| 4045 | [One wrong call makes the valid payments of its batch run out of gas](4045-one-bad-call-spoils-its-batch.md) | fixed |
+| 4046 | [A payment to a contract that the same client has just created is signed with 21,000 gas, and fails](4046-payment-to-a-new-contract-runs-out-of-gas.md) | fixed |
+| 4049 | [A large bundle with `mustSucceed` was never served](4049-large-bundle-with-must-succeed.md) | fixed |
+| 4050 | [The two ways to read one verdict disagree on what was paid](4050-verdict-stream-says-nothing-was-paid.md) | fixed |
+| 4051 | [The claim of a receipt from an archive's gap is told to repeat itself for ever](4051-claim-in-an-archives-gap-never-ends.md) | fixed |
+| 4052 | [On a joined chain, stray own ether makes the clients refuse every withdrawal](4052-stray-own-ether-blocks-withdrawals.md) | fixed |
+| 4056 | [A nonce that a final block had used got `sender_recovering`, after 5 s](4056-spent-nonce-is-told-sender-recovering.md) | fixed |
+| 4057 | [`mustSucceed` for the next block got `too_early`, with false advice](4057-must-succeed-for-the-next-block.md) | fixed |
+| 4061 | [A replica's restart beside one with a hung disk, or a one-way cut, stops all service](4061-restart-beside-a-hung-disk.md) | fixed |
+| 4065 | [A replica deletes its intact anchor if `flock` fails for any reason](4065-anchor-is-deleted-if-it-cannot-be-locked.md) | fixed |
+| 4067 | [A request that gets `unauthorized_beneficiary` after a lost attempt stays unknown for ever](4067-refused-request-stays-unknown-for-ever.md) | fixed |
+| 4068 | [On a slow link, the stream of results never gives a result, nor an error](4068-results-stream-hangs-on-a-slow-link.md) | fixed |
+| 4070 | [A busy EVM block does not wait for its legs, so a short outage breaks a promise](4070-a-busy-evm-block-does-not-wait.md) | open |
+| 4071 | [While the sequencers are away, a slow chain breaks receipts that were delivered](4071-a-slow-chain-seals-too-late.md) | open |
+| 4072 | [In overload, requests with `mustSucceed` were not shed, and almost none was served](4072-must-succeed-collapses-in-overload.md) | fixed |
+| 4073 | [After one chain breaks a full block of promises, the stream of verdicts stands still for all chains](4073-many-broken-promises-stall-the-verdicts.md) | fixed |
+| 4075 | [After a change of a signing key, a bridge can never credit the deposits that it has not presented yet](4075-key-change-strands-final-deposits.md) | fixed |
+| 4076 | [A member on an empty disk never gets the roots of pruned blocks](4076-replaced-members-lose-the-roots.md) | fixed |
+| 4078 | [An oracle never rebuilds a part of its index that has an unreadable sector](4078-unreadable-index-is-never-rebuilt.md) | fixed |
+| 4079 | [`keelhaul pack` ships a successor's EVM chain without its engine](4079-successor-is-packed-without-an-engine.md) | fixed |
+| 4081 | [A request with `mustSucceed` that waited for its delivery got the next request refused](4081-must-succeed-with-delivery-refuses-the-next-request.md) | fixed |
+| 4082 | [After a stall, a request that waited was answered and admitted later than its limit](4082-a-wait-after-a-stall-was-too-long.md) | fixed |
+| 4083 | [At the early URL, ethers failed on the payment that followed an awaited receipt](4083-ethers-cannot-send-twice-at-the-early-url.md) | fixed |
+| 4088 | [A signer that has `eth_signTypedData` is never asked for it](4088-signer-is-never-asked-by-its-own-name.md) | fixed |
+| 4090 | [`keelhaul up --evm` makes no EVM chain for a reader of the README](4090-up-ignores-evm-on-an-old-network.md) | fixed |
+| 4091 | [`report-split` refuses the terms that `send` prints for it](4091-report-split-refuses-the-terms-of-send.md) | fixed |
+| 4092 | [The example bridge does not compile with the Solidity that the README names](4092-bridge-does-not-compile-with-the-named-solidity.md) | fixed |
+| 4100 | [A chain whose clock was an hour ahead for 3 s takes promises and seals none](4100-a-chains-clock-stops-it-for-an-hour.md) | fixed |
+| 4101 | [The removal of a sequencer refused a request](4101-a-hand-over-refused-a-request.md) | fixed |
+| 4102 | [One address's look-ups cost one sequencer up to 0.4 cores](4102-look-ups-cost-a-sequencer-too-much.md) | fixed |
+| 4103 | [After a one-way cut of a sequencer at full load, up to half of the requests are refused for 8 to 14 s](4103-refusals-after-a-one-way-cut.md) | open |
+| 4104 | [In a flood, the rate that is served swings, and answers take up to 7 s](4104-the-rate-swings-in-a-flood.md) | open |
+| 4106 | [Clients do not spread over the healthy gateways](4106-clients-move-in-a-herd.md) | open |
+| 4107 | [A plain request behind one with `mustSucceed` got `overloaded` from an idle gateway](4107-a-request-behind-a-trial-was-overloaded.md) | fixed |
+| 4108 | [With 70,000 broken promises, the bench gives up reading the balances](4108-the-bench-gives-up-on-many-balances.md) | fixed |
+| 4109 | [Above the full load, one shared disk stalls every log](4109-one-disk-stalls-every-log.md) | open |
+| 4110 | [At full load, receipts pause for 216 ms with no fault](4110-a-pause-outside-the-leader.md) | open |
+| 4221 | [After an unknown outcome, a pipeline lands step 2 without step 1, and after step 3](4221-pipeline-lands-a-later-step-first.md) | fixed |
+| 4222 | [The SDK's `replace` counts `expiresInMs` from after its first network call](4222-replace-outlives-its-expiry.md) | fixed |
+| 4223 | [A request with `waitFor: "delivered"` leaves an earlier payment on a healthy chain without its receipt](4223-delivered-request-holds-up-its-batch.md) | fixed |
+| 4224 | [An `onSigned` that calls the SDK hangs the whole client, from 48 accounts on](4224-onsigned-deadlocks-the-sdk.md) | fixed |
+| 4225 | [A repeated `replace` says that the originals have landed, although its replacement has](4225-repeated-replace-names-the-wrong-winner.md) | fixed |
+| 4226 | [The SDK's wait for a withdrawal never ends in a successor](4226-withdrawal-wait-hangs-in-a-successor.md) | fixed |
+| 4227 | [In Go, a slow `OnSigned` lets a whole batch expire before it is sent](4227-slow-onsigned-expires-a-batch.md) | fixed |
+| 4228 | [On a chain with long slots, a request is admitted long after the documented 16 s](4228-long-slots-outlast-the-documented-end.md) | fixed |
+| 4229 | [After a chain's removal, its landed and its missed transactions "may still land", for ever](4229-removed-chain-leaves-fates-open.md) | fixed |
+| 4230 | [At the early URL, a receipt turned null again while the sequencers stalled](4230-early-receipt-turns-null-again.md) | fixed |
+| 4239 | [Four small faults of the clients](4239-small-faults-of-the-clients.md) | fixed |
+| 4240 | [A leader writes a field that the sequencers of release 6 cannot read](4240-a-new-field-under-old-rules.md) | fixed |
+| 4241 | [A record of release 6 is judged differently](4241-a-record-of-release-6-is-judged-differently.md) | fixed |
+| 4248 | [One unreadable sector of an anchor stops a replica at every start](4248-an-unreadable-anchor-stops-its-replica.md) | fixed |
+| 4251 | [A sequencer that goes back to release 6 decides differently](4251-a-new-state-in-old-checkpoints.md) | fixed |
+| 4300 | [Once all replicas have restarted and pruned their logs, a witness of lost promises goes unheard](4300-a-late-witness-is-not-compared.md) | fixed |
+| 4301 | [A rollup's block that is damaged in every copy is gone, although its bytes survive](4301-a-rollups-damaged-block-is-not-mended.md) | open |
+| 4376 | [A surety that the operator has paid returns to its replaced key](4376-surety-returns-to-a-replaced-operator.md) | fixed |
 
 <!-- end of generated -->

@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -105,6 +108,44 @@ func TestABlockStaysCompleteWhenTheSequencersVanish(t *testing.T) {
 		r.deliver("a", &protocol.Disconnected{})
 		r.Run(9 * Tick)
 		Want(t, "the last block", r.sealed(), 1)
+	})
+}
+
+// Guarantees: G22.
+func TestABusyEVMBlockWaitsForItsLegsAsLongAsAnyOther(t *testing.T) {
+	withAndWithoutATwin(t, func(t *testing.T, r *rig) {
+		r.runWithSettlement(Slot+24*time.Second, protocol.Cursor{})
+		r.state.Rules().UseEVM()
+		r.state.unsealed[0].Header.GasUsed = 635e6
+		r.UseEngine(quickEngine{})
+		knownbug.Expect(t, 4070, func() error {
+			if r.sealEvidence(r.Now).lastSealable() > 0 {
+				return errors.New("a block whose legs have all run gives up on the others within 24 s")
+			}
+			return nil
+		})
+	})
+}
+
+// Guarantees: G22.
+func TestAChainWithASlowDiskStopsWaitingInTimeForItsFsyncs(t *testing.T) {
+	const fsync = 2500 * time.Millisecond // Each status waits for one, and so does the seal.
+	withAndWithoutATwin(t, func(t *testing.T, r *rig) {
+		for r.sealed() == 0 {
+			askedAt := r.Now
+			r.Run(fsync)
+			r.deliver("l1", &protocol.SettlementStatus{
+				Height: uint64(askedAt.Sub(GenesisTime).Seconds()), AskedMs: uint64(askedAt.UnixMilli()),
+				Chains: []protocol.ChainFinality{{FinalHash: r.state.Block(0).Hash}},
+			})
+			r.Run(Tick)
+		}
+		knownbug.Expect(t, 4071, func() error {
+			if postedAt := r.Now.Add(fsync).Sub(GenesisTime); postedAt >= heldDeadline*time.Second {
+				return fmt.Errorf("the block is durable only after %v, which is past its deadline", postedAt)
+			}
+			return nil
+		})
 	})
 }
 

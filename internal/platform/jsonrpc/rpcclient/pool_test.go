@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestRetryBacksOffAndStaysWithTheEndpointThatWorks(t *testing.T) {
@@ -135,5 +137,25 @@ func TestACallerThatGivesUpDoesNotSendThePoolBackToAFailingEndpoint(t *testing.T
 		if first := firstTried(time.Minute, true); first != "slow" {
 			t.Errorf("the pool has gone back to the %s endpoint", first)
 		}
+	})
+}
+
+func TestTheClientsOfAFailedEndpointSpreadOverTheOthers(t *testing.T) {
+	const clients = 200
+	chosen := map[string]int{}
+	for range clients {
+		NewPool(Fixed("a", "b", "c")).Retry(t.Context(), Backoff{}, func(url string) Attempt {
+			if url == "a" {
+				return Failed
+			}
+			chosen[url]++
+			return Done
+		})
+	}
+	knownbug.Expect(t, 4106, func() error {
+		if min(chosen["b"], chosen["c"]) < clients/8 {
+			return fmt.Errorf("the clients have gone to %v", chosen)
+		}
+		return nil
 	})
 }

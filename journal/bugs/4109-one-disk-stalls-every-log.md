@@ -1,0 +1,10 @@
+# 4109. Above the full load, one shared disk stalls every log
+
+- **State:** open
+- **Kind:** slow or stopped
+- **Known issue:** With all nodes on one disk, 60,000 requests a second over many chains wrote 570 MB/s, and the disk then stalled every log for 6.4 s (G17).
+- **No test:** It needs that load, and a disk whose sustained rate it exceeds.
+- **Found by:** an independent check
+- **How it showed:** The audit failed on that gap. No promise broke.
+- **Cause:** A transaction is written ten times, three of them to the anchors.
+- **Fix:** None was tried. An anchor that follows the log would save a fifth of the bytes.
