@@ -50,3 +50,25 @@ func TestAChainWithASuretySellsNothingThatAnOutageWouldExcuse(t *testing.T) {
 	hear(1, 0, surety, soon)
 	wantOpen("two blocks after it", true)
 }
+
+// Guarantees: G28.
+func TestAFailoverOfSettlementClosesNoChain(t *testing.T) {
+	for answering, isOpen := range map[int]bool{1: false, 2: true} {
+		r, members := newRig(t), []string{"lost", "second", "third"}
+		status := *r.settlement.Status()
+		status.Height, status.Unheard, status.AskedMs = status.Height+1, 1, uint64(r.now.UnixMilli())
+		status.Chains, status.Members = make([]protocol.ChainFinality, len(status.Chains)), &protocol.ReplicaList{Voters: members}
+		status.Chains[0].Surety = uint256.NewInt(1e18)
+		r.Receive(r.now, members[0], &status)
+		for range 5 * time.Second / timing.HeartbeatInterval {
+			r.run(timing.HeartbeatInterval)
+			r.answerPings()
+			for _, member := range members[1:][:answering] {
+				r.Receive(r.now, member, &protocol.NoStatus{AskedMs: uint64(r.now.UnixMilli())})
+			}
+		}
+		if window := r.window(0); (window.First > 0) != isOpen {
+			t.Errorf("while %d of 3 members answer, the window is %+v", answering, window)
+		}
+	}
+}

@@ -111,8 +111,13 @@ func (m *Member) Ready() bool { return m.ready }
 // Receive handles a message.
 func (m *Member) Receive(now time.Time, from string, message any) {
 	m.log.Receive(now, from, message)
-	if want, isQuestion := message.(*protocol.WantSettlementStatus); isQuestion && want.Progress != nil {
-		m.lastLegs[from] = lastLeg{want.Progress.LastLeg, now}
+	if want, isQuestion := message.(*protocol.WantSettlementStatus); isQuestion {
+		if want.Progress != nil {
+			m.lastLegs[from] = lastLeg{want.Progress.LastLeg, now}
+		}
+		if hasStatus := m.log.Leading() && m.ready; !hasStatus && want.ViaFollowers && slices.Contains(m.sequencers, from) {
+			m.net.Send(from, &protocol.NoStatus{AskedMs: want.SentMs})
+		}
 	}
 	switch message := message.(type) {
 	case *protocol.Raft:

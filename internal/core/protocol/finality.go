@@ -22,6 +22,7 @@ var finalityRoutes = []Route{
 	{13, SettlementStatus{}, settlement, []role.Role{role.Sequencer, role.Chain}},
 	{15, RelayedSettlementStatus{}, replicated, []role.Role{role.Sequencer, role.Chain}},
 	{18, Relay{}, settlement, settlement},
+	{410, NoStatus{}, settlement, sequencer},
 }
 
 // WantStatements asks for the promise log from a sequence number on. Settlement's leader sends it to each sequencer in
@@ -113,6 +114,15 @@ type WantSettlementStatus struct {
 	KeepsPages bool `pb:"301"`
 }
 
+// NoStatus answers a sequencer's WantSettlementStatus with ViaFollowers, at a member that has no status to give. It lets the
+// sequencer tell a failover of settlement from a cut.
+type NoStatus struct {
+	AskedMs uint64 `pb:"1"` // the SentMs of the question
+}
+
+// AskedAt is that of SettlementStatus.
+func (s *NoStatus) AskedAt(now time.Time) time.Time { return askedAt(now, s.AskedMs) }
+
 // RelayAfter is how long a node goes without a status from settlement's leader before it sets ViaFollowers.
 const RelayAfter = 500 * time.Millisecond
 
@@ -182,8 +192,10 @@ type SettlementStatus struct {
 // AskedAt returns when the question was sent, for its sender, who gets the answer now. A link that lags delivers a
 // steady flow of answers, and only this time shows how late they are.
 // It is never after now, even if the clock has been set back.
-func (s *SettlementStatus) AskedAt(now time.Time) time.Time {
-	return now.Add(-now.Sub(time.UnixMilli(int64(s.AskedMs))).Abs())
+func (s *SettlementStatus) AskedAt(now time.Time) time.Time { return askedAt(now, s.AskedMs) }
+
+func askedAt(now time.Time, askedMs uint64) time.Time {
+	return now.Add(-now.Sub(time.UnixMilli(int64(askedMs))).Abs())
 }
 
 // RelayedSettlementStatus passes each new status on to the other sequencers, so that the leader needs no connection to

@@ -49,6 +49,8 @@ type View struct {
 	// silentUntil stands in for the status' Unheard, which a member of release 6 leaves out. It is the first block that is
 	// sure to have heard the sequencers since their last long silence.
 	silentUntil uint64
+	// noStatusAt has, by member, when this replica asked the last question that got a protocol.NoStatus.
+	noStatusAt map[string]time.Time
 
 	rollback  rollbackCheck
 	questions protocol.ProofQuestions
@@ -64,7 +66,7 @@ func NewView(
 ) *View {
 	return &View{
 		replica: replica, book: book, eras: eras, network: network, inherited: inherited, sender: sender,
-		peers: peers, warn: warn, members: network.CurrentTopology().Names(config.Settlement),
+		peers: peers, warn: warn, members: network.CurrentTopology().Names(config.Settlement), noStatusAt: map[string]time.Time{},
 	}
 }
 
@@ -219,23 +221,6 @@ func (v *View) IsStale(now time.Time) bool {
 		return true
 	}
 	return v.awaitsStatement() && v.status.Height > v.awaited.since+v.network.Genesis.GraceBlocks/2
-}
-
-// longestLateBlock is how late the news of a settlement block may be before the sequencers take themselves to be cut off. It is
-// less than a block usually takes, so they know of a cut before the record shows it to anybody.
-const longestLateBlock = 750 * time.Millisecond
-
-// MayBeInOutage reports whether the record may excuse a leg that is promised now, as one that the sequencers were not there to
-// deliver. Whoever runs its chain could see that coming, buy penalties, and drop the legs at the escrow's cost (G52).
-func (v *View) MayBeInOutage(now time.Time) bool {
-	g := v.network.Genesis
-	if now.Sub(v.statusAt) > time.Duration(g.SettlementBlockMs)*time.Millisecond+longestLateBlock {
-		return true
-	}
-	if v.status.Unheard == 0 {
-		return v.status.Height < v.silentUntil
-	}
-	return v.status.Unheard >= penalty.LongestSilence(g)
 }
 
 // BookCountsOnLostEscrow reports whether the book's own settlement status is stale, and the escrow has shrunk since, by
