@@ -64,6 +64,7 @@ type addChainCmd struct {
 	Zone     string `help:"The zone of the chain's machine."`
 	HTTPPort uint16 `name:"http-port" placeholder:"P" help:"The node's port for HTTP (default: the first that is free on that host)."`
 	PeerPort uint16 `placeholder:"P" help:"The node's port for other nodes (default: the first that is free on that host)."`
+	OwnHost  bool   `help:"Say that only the operator runs that machine, so that the chain may go without a surety."`
 }
 
 func (c *addChainCmd) terms() (*record.ChainTerms, error) {
@@ -130,11 +131,13 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if err != nil {
 		return err
 	}
-	needsSurety := transit.NeedsSurety(s.Genesis, new(terms.Chain()), terms.Chain().FeeRecipient)
+	needsSurety := transit.NeedsSurety(s.Current(), new(terms.Chain()), terms.Chain().FeeRecipient)
 	if needsSurety {
 		if err := monitor.New(s.Network, 2*time.Second).Poll(ctx).CheckIsUpgraded(); err != nil {
 			return err
 		}
+	} else if err := checkWhoRunsIt(s.Genesis, s.Nodes, wanted); err != nil && !c.OwnHost {
+		return err
 	}
 	added, err := s.addChain(ctx, terms, wanted, brought)
 	if err != nil {

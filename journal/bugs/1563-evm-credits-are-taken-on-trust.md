@@ -1,10 +1,10 @@
 # 1563. The sequencers take an EVM chain's credits on trust
 
-- **State:** open
+- **State:** partly fixed
 - **Found by:** an independent check, by reading
 - **Kind:** attack
-- **Known issue:** An EVM chain's credits, and any chain's fees, are taken on trust. So whoever runs a chain can withdraw its users' ether: with a
-  surety, at most that much in all, and what the operator allows beyond it.
+- **Known issue:** An EVM chain's credits, and any chain's fees, are taken on trust. So whoever runs a chain can withdraw its users' ether: at most
+  its surety in all, and what the operator allows beyond it. The surety does not repay that. A chain that the operator has called its own has no cap.
 - **How it showed:** A false credit gets promises for legs that cannot pay. Slow contracts can also close the chain to
   others.
 - **Cause:** Only the chain runs contracts.
@@ -17,5 +17,10 @@
   account of a chain that had brought its own ether took all 5 ether of another's payout in two periods, against a surety of 3. The cap now holds for all
   time, and only the operator's signature renews it, so users are as safe as under release 5 but for one surety. That surety still goes back to its payer
   at the removal. [The journal](../withdrawals.md#the-cap) has the options.
-- **Test:** `TestAnEVMBlockWithoutTransactionsCreditsNobody` is expected to fail. `TestAChainGivesUpNoMoreThanItsSuretyWithoutTheOperator`
+  **No chain goes to another host without that cap.** One without a fee recipient needed no surety, wherever it ran. The record cannot tell who runs a host,
+  so `add-chain` asks: on a host that has none of the operator's other roles, it needs a surety or `--own-host`.
+  To keep the surety for the victims was not built. A team can first collect it as penalties, so withdrawals would have to lock it, and
+  honest users' withdrawals would then take all cover off sale.
+- **Cost:** A script that adds the operator's own chain on a new host needs the flag.
+- **Test:** `TestAChainWithoutASuretyJoinsOnlyOnAHostOfTheOperators`. `TestAnEVMBlockWithoutTransactionsCreditsNobody` is expected to fail. `TestAChainGivesUpNoMoreThanItsSuretyWithoutTheOperator`
   and `TestTheOperatorsCapReplacesWhatIsLeft` check the cap.

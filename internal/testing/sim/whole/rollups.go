@@ -83,7 +83,7 @@ func (w *world) addChain() bool {
 }
 
 func addNewcomer(slotMs int64) []string {
-	return []string{"admin", "add-chain", newcomer, "--chain-id", "7007", "--slot-ms", fmt.Sprint(slotMs), "--host", newcomerHost}
+	return []string{"admin", "add-chain", newcomer, "--chain-id", "7007", "--slot-ms", fmt.Sprint(slotMs), "--host", newcomerHost, "--own-host"}
 }
 
 // startNewcomer starts the node of an added chain, and reports whether the story can go on.
