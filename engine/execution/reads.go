@@ -75,16 +75,16 @@ func findMethods(library *eth.Ethereum, names []string) (map[string]stockMethod,
 }
 
 // AtPending calls a method on the state after all legs that have run, whichever block its parameters name.
-func (r *Reads) AtPending(ctx context.Context, name string, params []json.RawMessage) (any, error) {
+func (r *Reads) AtPending(ctx context.Context, name string, params []json.RawMessage, open *engineapi.FirstOpen) (any, error) {
 	method, found := r.methods[name]
 	if !found {
 		return nil, fmt.Errorf("%s cannot read the pending state", name)
 	}
-	pending, err := r.engine.pendingState()
+	pending, err := r.engine.viewOfNextLeg(open)
 	if err != nil {
 		return nil, notReadyError{err}
 	}
-	return method.callWith(ctx, pendingBackend{r.backend, pending.view}, params)
+	return method.callWith(ctx, pendingBackend{r.backend, pending}, params)
 }
 
 // callWith calls the method on a copy of its service that has another backend.

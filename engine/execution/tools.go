@@ -88,14 +88,14 @@ func newBoundedCallTracer(c *tracers.Context, config json.RawMessage, chain *par
 }
 
 // UseTool implements engineapi.MethodUseTool.
-func (r *Reads) UseTool(ctx context.Context, name string, params []json.RawMessage, isPending bool) (result any, err error) {
+func (r *Reads) UseTool(
+	ctx context.Context, name string, params []json.RawMessage, isPending bool, open *engineapi.FirstOpen,
+) (result any, err error) {
 	backend := &toolBackend{EthAPIBackend: r.backend, chain: r.engine.chain}
 	if isPending {
-		pending, err := r.engine.pendingState()
-		if err != nil {
+		if backend.pending, err = r.engine.viewOfNextLeg(open); err != nil {
 			return nil, notReadyError{err}
 		}
-		backend.pending = pending.view
 	}
 	switch name {
 	case "eth_simulateV1":

@@ -124,17 +124,35 @@ func (r *Reads) viewFor(order *engineapi.BundleTrial, tried *api.TriedBundle) (v
 	if err != nil {
 		return nil, notReadyError{err}
 	}
-	last := v.header()
-	if tried.StateBlockNumber = last.Number.Uint64(); order.Number > tried.StateBlockNumber+maxBlocksAhead {
+	if tried.StateBlockNumber = v.header().Number.Uint64(); order.Number > tried.StateBlockNumber+maxBlocksAhead {
 		return nil, invalidParamsError{fmt.Errorf("blockNumber is at most %d after the block of the state", maxBlocksAhead)}
 	}
-	for number := tried.StateBlockNumber + 1; number <= order.Number; number, payments = number+1, nil {
-		if v, err = v.opening(engineapi.Context{Number: number, Time: order.Time, Coinbase: last.Coinbase}, payments); err != nil {
-			return nil, notReadyError{err}
-		}
+	if v, err = v.openingUpTo(engineapi.FirstOpen{Number: order.Number, Time: order.Time}, payments); err != nil {
+		return nil, notReadyError{err}
 	}
 	tried.BlockNumber = v.header().Number.Uint64()
 	return v, nil
+}
+
+// openingUpTo is opening for each block up to one, or returns v if that has come as far.
+func (v *view) openingUpTo(block engineapi.FirstOpen, payments evm.Credits) (_ *view, err error) {
+	last := v.header()
+	for number := last.Number.Uint64() + 1; number <= block.Number && err == nil; number, payments = number+1, nil {
+		v, err = v.opening(engineapi.Context{Number: number, Time: block.Time, Coinbase: last.Coinbase}, payments)
+	}
+	return v, err
+}
+
+// viewOfNextLeg returns the view that a leg would have which is sent now. open may be nil.
+func (e *Engine) viewOfNextLeg(open *engineapi.FirstOpen) (*view, error) {
+	pending, err := e.pendingState()
+	if err != nil {
+		return nil, err
+	}
+	if open == nil || open.Number > pending.header().Number.Uint64()+maxBlocksAhead { // So far behind, a chain gets no leg.
+		return pending.view, nil
+	}
+	return pending.view.openingUpTo(*open, pending.payments)
 }
 
 // tryTx runs a signed transaction, and also returns its tips.
@@ -209,12 +227,12 @@ func (v view) isPrecompile(address common.Address) bool {
 }
 
 // EstimateCalls implements engineapi.MethodEstimateCalls. Each call runs after those before it.
-func (r *Reads) EstimateCalls(ctx context.Context, from common.Address, calls []api.PlannedCall) ([]api.Estimate, error) {
-	pending, err := r.engine.pendingState()
+func (r *Reads) EstimateCalls(ctx context.Context, from common.Address, calls []api.PlannedCall, open *engineapi.FirstOpen) ([]api.Estimate, error) {
+	pending, err := r.engine.viewOfNextLeg(open)
 	if err != nil {
 		return nil, notReadyError{err}
 	}
-	t, end, err := newTrial(ctx, pending.view, vm.Config{NoBaseFee: true})
+	t, end, err := newTrial(ctx, pending, vm.Config{NoBaseFee: true})
 	if err != nil {
 		return nil, err
 	}

@@ -60,7 +60,7 @@ func TestEachCallIsEstimatedAfterThoseBeforeIt(t *testing.T) {
 	creation, once := r.run(onceCode)
 	r.feed(r.block(1, creation))
 	tooMuch := hexutil.U256{0, 0, 1}
-	estimates := must(r.reads().EstimateCalls(t.Context(), bob, []api.PlannedCall{{To: &once}, {To: &once}, {To: &carol, Value: tooMuch}}))
+	estimates := must(r.reads().EstimateCalls(t.Context(), bob, []api.PlannedCall{{To: &once}, {To: &once}, {To: &carol, Value: tooMuch}}, nil))
 	const needed = 43_000
 	want(t, "whether the first has headroom", uint64(estimates[0].Gas) > needed+headroomGas && estimates[0].Gas < 2*needed, true)
 	want(t, "the second's error", estimates[1].Error, "execution reverted")

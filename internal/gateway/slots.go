@@ -65,6 +65,14 @@ func (m *slotMemory) final(chain int) (block promise.BlockNumber, isKnown bool) 
 // IsClosed implements ethrpc.Backend.
 func (g *gateway) IsClosed(chain int) bool { return g.slots.isClosed[chain].Load() }
 
+// OpenBlock implements ethrpc.Backend.
+func (g *gateway) OpenBlock(chain int) promise.BlockNumber {
+	if heard := g.pipeline.Heard(); heard != nil && chain < len(heard.Slots) && heard.Slots[chain].Accepting {
+		return heard.Slots[chain].OpenBlock
+	}
+	return 0
+}
+
 // FinalInBook implements ethrpc.Backend.
 func (g *gateway) FinalInBook(chain int) promise.BlockNumber {
 	if heard := g.pipeline.Heard(); heard != nil && chain < len(heard.Slots) {

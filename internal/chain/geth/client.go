@@ -150,7 +150,12 @@ var ErrBehind = errors.New("geth lacks a block")
 
 // ReadPending calls a method on the state at "pending", whichever block its parameters name. See Engine.AwaitPending.
 func (c Client) ReadPending(ctx context.Context, method string, params ...any) (result json.RawMessage, err error) {
-	err = c.Call(ctx, &result, "eth_atPending", method, params)
+	return c.ReadPendingIn(ctx, nil, method, params...)
+}
+
+// ReadPendingIn is ReadPending in the first open block, unless that is nil.
+func (c Client) ReadPendingIn(ctx context.Context, open *engineapi.FirstOpen, method string, params ...any) (result json.RawMessage, err error) {
+	err = c.Call(ctx, &result, "eth_atPending", method, params, open)
 	return result, err
 }
 

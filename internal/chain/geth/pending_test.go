@@ -1,6 +1,7 @@
 package geth_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain/engine"
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -37,6 +39,25 @@ func TestEveryTrialAtPendingSeesTheHashOfASealedBlock(t *testing.T) {
 		result, err := e.Client.ReadPending(t.Context(), method, map[string]any{"from": common.Address{1}, "data": code}, "latest")
 		if err != nil || strings.Contains(string(result), "error") {
 			t.Errorf("%s gives %s and %v", method, result, err)
+		}
+	}
+
+	// Block 2 has closed, and has yet to seal. Each trial then runs in block 3, which a send would get.
+	open := &engineapi.FirstOpen{Number: 3, Time: uint64(g.SealMs(0, 3) / 1000)}
+	call := map[string]any{"from": common.Address{1}, "data": "0x43600314600a575f5ffd5b"} // It reverts unless NUMBER is 3.
+	for _, method := range []string{"eth_call", "eth_estimateGas", "eth_createAccessList"} {
+		result, err := e.Client.ReadPendingIn(t.Context(), open, method, call, "latest")
+		if err != nil || strings.Contains(string(result), "error") {
+			t.Errorf("after the cut-off, %s gives %s and %v", method, result, err)
+		}
+	}
+	for method, params := range map[string][]any{
+		engineapi.MethodEstimateCalls: {common.Address{1}, []any{map[string]any{"data": call["data"]}}, open},
+		engineapi.MethodUseTool:       {"debug_traceCall", []any{call, "latest", map[string]string{"tracer": "callTracer"}}, true, open},
+	} {
+		var result json.RawMessage
+		if err := e.Client.Call(t.Context(), &result, method, params...); err != nil || strings.Contains(string(result), "revert") {
+			t.Errorf("after the cut-off, %s gives %s and %v", method, result, err)
 		}
 	}
 }

@@ -28,6 +28,8 @@ const (
 	maxTriedTxs = 100
 	// briefGas is the most gas of a brief trial, which the slowest contracts use up in about 100 ms.
 	briefGas = 2_000_000
+	// maxNamedBlock bounds the blocks that a caller may name, so that their times do not overflow.
+	maxNamedBlock = 1 << 40
 )
 
 // callEngine calls one of the engine's own methods.
@@ -69,7 +71,7 @@ func (r *gethReads) tool(name string) jsonrpc.Method {
 		}
 		return r.onState(ctx, r.costly, which, func(shown *geth.BlockID) (string, []any) {
 			number := promise.BlockNumber(cmp.Or(shown, new(geth.BlockID)).Number)
-			return engineapi.MethodUseTool, []any{name, withBlock(p, 1, number), shown == nil}
+			return engineapi.MethodUseTool, []any{name, withBlock(p, 1, number), shown == nil, r.openBlock(ctx)}
 		})
 	}
 }
@@ -107,7 +109,7 @@ func (r *gethReads) callBundle(ctx context.Context, p jsonrpc.Params) (any, erro
 	if err := p.Bind(&bundle); err != nil {
 		return nil, err
 	}
-	if len(bundle.Txs) == 0 || len(bundle.Txs) > maxTriedTxs || bundle.BlockNumber >= 1<<40 {
+	if len(bundle.Txs) == 0 || len(bundle.Txs) > maxTriedTxs || bundle.BlockNumber >= maxNamedBlock {
 		return nil, refusal.Malformed.Because("the method takes {txs, blockNumber?, stateBlockNumber?, timestamp?}, with 1 to %d txs", maxTriedTxs)
 	}
 	turns, gas := r.brief, uint64(0)
@@ -121,9 +123,10 @@ func (r *gethReads) callBundle(ctx context.Context, p jsonrpc.Params) (any, erro
 		trial := engineapi.BundleTrial{Txs: bundle.Txs, Number: uint64(bundle.BlockNumber), SeenTime: bundle.Timestamp}
 		if shown != nil {
 			trial.Parent, trial.Number = &shown.Hash, max(trial.Number, uint64(shown.Number)+1)
+		} else if open := r.openBlock(ctx); open != nil && trial.Number == 0 {
+			trial.Number = open.Number
 		}
-		rules := r.currentRules()
-		trial.Time = uint64(rules.SealMs(rules.ChainByID(r.rules.ChainID), promise.BlockNumber(trial.Number)) / 1000)
+		trial.Time = r.timeOf(promise.BlockNumber(trial.Number))
 		return engineapi.MethodTryBundle, []any{trial}
 	})
 }
@@ -151,7 +154,7 @@ func (r *gethReads) estimateCalls(ctx context.Context, p jsonrpc.Params) (any, e
 		return nil, err
 	}
 	return r.execute(ctx, func(ctx context.Context) (jsonrpc.Encoded, error) {
-		return r.callEngine(ctx, engineapi.MethodEstimateCalls, from, calls)
+		return r.callEngine(ctx, engineapi.MethodEstimateCalls, from, calls, r.openBlock(ctx))
 	})
 }
 

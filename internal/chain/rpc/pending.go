@@ -33,9 +33,9 @@ func (a *api) heldNonce(ctx context.Context, p jsonrpc.Params) (any, error) {
 }
 
 // On an EVM chain, "pending" is the state after every leg that the node has accepted. A gateway also names the end of all
-// promised legs, for which the node then waits.
+// promised legs, for which the node then waits, and the first open block. A block closes some time before its seal.
 
-// promisedKey is that of the protocol.Cursor which a context's read at "pending" must include.
+// promisedKey is that of the apitypes.Promised of a context's read at "pending".
 type promisedKey struct{}
 
 // pendingMethods are those that keelhaul_atPending can call.
@@ -48,7 +48,7 @@ var pendingMethods = []string{
 // that cursor.
 func atPending(methods jsonrpc.Methods) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
-		var promised protocol.Cursor
+		var promised apitypes.Promised
 		var name string
 		var params jsonrpc.Params
 		if err := p.Bind(&promised, &name, &params); err != nil {
@@ -61,13 +61,34 @@ func atPending(methods jsonrpc.Methods) jsonrpc.Method {
 	}
 }
 
+// promisedIn returns the end of the legs that a context's read at "pending" must include.
+func promisedIn(ctx context.Context) protocol.Cursor {
+	promised, _ := ctx.Value(promisedKey{}).(apitypes.Promised)
+	return protocol.Cursor{Block: promised.Block, Next: promised.Next}
+}
+
+// openBlock returns the block in which a context's read at "pending" is to run, or nil if the gateway has named none.
+func (r *gethReads) openBlock(ctx context.Context) *engineapi.FirstOpen {
+	promised, _ := ctx.Value(promisedKey{}).(apitypes.Promised)
+	if promised.Open == 0 || promised.Open >= maxNamedBlock {
+		return nil
+	}
+	return &engineapi.FirstOpen{Number: uint64(promised.Open), Time: r.timeOf(promised.Open)}
+}
+
+// timeOf returns the timestamp of a block.
+func (r *gethReads) timeOf(block promise.BlockNumber) uint64 {
+	rules := r.currentRules()
+	return uint64(rules.SealMs(rules.ChainByID(r.rules.ChainID), block) / 1000)
+}
+
 // awaitPending waits until the engine has executed the legs that a read at "pending" must include.
 func (r *gethReads) awaitPending(ctx context.Context) error {
 	_, err := r.heads() // A node that has just started may lack legs that it had.
 	if err != nil {
 		return err
 	}
-	promised, _ := ctx.Value(promisedKey{}).(protocol.Cursor)
+	promised := promisedIn(ctx)
 	wait := engineapi.ReadTimeout
 	if r.patientReads.Add(1) > maxPatientReads {
 		wait = briefShowWait
@@ -83,7 +104,9 @@ func (r *gethReads) awaitPending(ctx context.Context) error {
 
 // readPending is a gethRead of the state at "pending", for which the caller has waited.
 func (r *gethReads) readPending(ctx context.Context, _ promise.BlockNumber, method string, params ...any) (jsonrpc.Encoded, error) {
-	return r.pass(ctx, func() (json.RawMessage, error) { return r.client.ReadPending(ctx, method, params...) })
+	return r.pass(ctx, func() (json.RawMessage, error) {
+		return r.client.ReadPendingIn(ctx, r.openBlock(ctx), method, params...)
+	})
 }
 
 // logsThroughPending answers eth_getLogs for a range that ends at "pending". There, "pending" begins after the latest block.

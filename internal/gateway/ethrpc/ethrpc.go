@@ -83,6 +83,8 @@ type Backend interface {
 	SendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error)
 	// IsClosed reports whether a chain gets no promises, as when the leader does not hear it.
 	IsClosed(chain int) bool
+	// OpenBlock returns the first block of a chain that a request can get now, or 0 if it can get none.
+	OpenBlock(chain int) promise.BlockNumber
 	// FinalInBook returns a block of a chain up to which the leader's later answers count only the legs that have landed.
 	FinalInBook(chain int) promise.BlockNumber
 	// StalledFor returns how long ago a call may have been sent, if the gateway has stood still since, and otherwise 0.

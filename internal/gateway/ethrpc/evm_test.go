@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // promised is where the legs of an idleLeader end.
@@ -29,6 +30,8 @@ type idleLeader struct{ balanceLeader }
 func (idleLeader) Nonce(_ context.Context, _ int, sender common.Address) (uint64, error) {
 	return uint64(sender[common.AddressLength-1]), nil
 }
+
+func (idleLeader) OpenBlock(int) promise.BlockNumber { return promised.Block + 1 }
 
 func (idleLeader) CommitCursor(context.Context, int) (protocol.Cursor, error) {
 	return promised, nil
@@ -57,9 +60,13 @@ func serveEVM(t *testing.T, answers map[string]func(jsonrpc.Params) any) string 
 
 func TestAReadOfAnEVMChainAtPendingNamesTheEndOfThePromisedLegs(t *testing.T) {
 	answers := map[string]func(jsonrpc.Params) any{"keelhaul_atPending": func(p jsonrpc.Params) any {
-		var cursor protocol.Cursor
+		var cursor protocol.Cursor // This is how release 6 reads it.
+		var whole api.Promised
 		var method string
 		var params json.RawMessage
+		if p[:1].Bind(&whole) != nil || whole.Open != promised.Block+1 {
+			return refusal.Malformed
+		}
 		if p.Bind(&cursor, &method, &params) != nil || cursor != promised || !strings.Contains(string(params), `"pending"`) {
 			return refusal.Malformed
 		}

@@ -86,11 +86,16 @@ func (e *endpoint) relayAtPending(ctx context.Context, method string, p jsonrpc.
 		return nil, err
 	}
 	var result jsonrpc.Encoded
-	err = e.read(ctx, callTimeout, &result, "keelhaul_atPending", promised, method, p.Any())
+	err = e.read(ctx, callTimeout, &result, "keelhaul_atPending", e.withOpenBlock(promised), method, p.Any())
 	if answer, isAnswer := errors.AsType[*jsonrpc.Error](err); isAnswer && answer.Code == jsonrpc.CodeNoMethod {
 		return e.relayOnceShown(ctx, promised, method, p)
 	}
 	return result, err
+}
+
+// withOpenBlock returns the first parameter of keelhaul_atPending, so that the read runs in the block that a send would get.
+func (e *endpoint) withOpenBlock(end protocol.Cursor) api.Promised {
+	return api.Promised{Block: end.Block, Next: end.Next, Open: e.backend.OpenBlock(e.chain)}
 }
 
 func (e *endpoint) endOfPromised(ctx context.Context) (protocol.Cursor, error) {

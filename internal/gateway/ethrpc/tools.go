@@ -42,7 +42,7 @@ func (e *endpoint) toolMethods() jsonrpc.Methods {
 			defer cancel()
 			promised, _ := e.endOfPromised(briefly) // Without a leader, the legs that the chain has must do.
 			var result jsonrpc.Encoded
-			err := e.read(ctx, callTimeout, &result, "keelhaul_atPending", promised, "keelhaul_estimateCalls", p.Any())
+			err := e.read(ctx, callTimeout, &result, "keelhaul_atPending", e.withOpenBlock(promised), "keelhaul_estimateCalls", p.Any())
 			return result, err
 		},
 	}

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/promise"
@@ -21,6 +23,9 @@ func (s *sequencers) serveSearches(name string, argument []byte, read func(*bufi
 	s.with(func() { s.asked = append(s.asked, name) })
 	if !s.searchesAtOnce {
 		time.Sleep(50 * time.Millisecond)
+	}
+	if name == s.throttled {
+		time.Sleep(900 * time.Millisecond)
 	}
 	var out bytes.Buffer
 	for _, search := range want.Searches {
@@ -89,6 +94,23 @@ func TestAFewLookUpsWaitForNothingAndAStreamOfThemMakesFewTransfers(t *testing.T
 		}
 		if len(s.asked) > 110 {
 			t.Errorf("4 s of look-ups made %d transfers", len(s.asked))
+		}
+	})
+}
+
+func TestLookUpsLeaveASequencerThatAnswersEverLater(t *testing.T) {
+	play(t, func(t *testing.T, s *sequencers) {
+		s.with(func() { s.next, s.throttled = 251, s.ranked(time.Now())[0].name })
+		var took [2]time.Duration
+		for i := range took {
+			began := time.Now()
+			if _, err := s.Find(t.Context(), common.Hash{1}, 1, 2); err != nil {
+				t.Fatal(err)
+			}
+			took[i] = time.Since(began)
+		}
+		if took[0] < slowTransfer || took[1] > slowTransfer/2 {
+			t.Errorf("the look-ups took %v, at %v", took, s.asked)
 		}
 	})
 }

@@ -20,6 +20,9 @@ const (
 	minRoundInterval, maxRoundInterval = 5 * time.Millisecond, 40 * time.Millisecond
 	// quickRounds is by how many the rounds may get ahead of one in each maxRoundInterval.
 	quickRounds = 5
+	// slowTransfer is the time after which later rounds prefer another sequencer. One that has used up its share for searches answers
+	// ever later, and is never silent.
+	slowTransfer = 600 * time.Millisecond
 	// maxQuestions bounds the questions whose callers wait.
 	maxQuestions = 2 * protocol.MaxSearches
 )
@@ -107,9 +110,12 @@ func (all *questions) takeRound() []*question {
 
 func (s *sources) runRound(open []*question) {
 	for _, from := range s.ranked(time.Now()) {
+		noteFailure := func() { s.update(from.name, func(known *source) { known.failedAt = time.Now() }) }
 		var hasFailed bool
-		if open, hasFailed = s.askAll(from.name, open); hasFailed {
-			s.update(from.name, func(known *source) { known.failedAt = time.Now() })
+		slow := time.AfterFunc(slowTransfer, noteFailure)
+		open, hasFailed = s.askAll(from.name, open)
+		if slow.Stop(); hasFailed {
+			noteFailure()
 		}
 		if len(open) == 0 {
 			return

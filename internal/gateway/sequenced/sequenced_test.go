@@ -29,6 +29,8 @@ const batchSize = 5
 
 // sequencers stand for three replicas with one archive. Promise n has its legs on chain n%2.
 type sequencers struct {
+	// throttled is the sequencer whose searches are slow.
+	throttled      string
 	searchesAtOnce bool
 
 	*Feed

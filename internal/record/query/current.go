@@ -19,10 +19,9 @@ const (
 	// proofRetry is how long an attempt that has not succeeded holds up the next one.
 	proofRetry = 200 * time.Millisecond
 	// maxPatientQueries is how many queries may wait for all of ProofTimeout. Each holds one of a gateway's connections,
-	// so without a limit they would keep out the queries that need no proof, just when settlement has stopped.
+	// so without a limit they would keep out the queries that need no proof, just when settlement has stopped. The
+	// others wait until a proof is overdue by ProofTimeout, so that a failover of settlement fails none.
 	maxPatientQueries = jsonrpc.MaxReads / 4
-	// proofPatience is how long the other queries wait for a proof that is overdue.
-	proofPatience = 500 * time.Millisecond
 )
 
 // An EndFinder returns a height that is at least that of every block that any node had when the call began. It must
@@ -133,7 +132,7 @@ func (q *Service) awaitProof(ctx context.Context, since time.Time) error {
 	} else {
 		q.prover.patient.Add(-1)
 		provenAt, _ := q.prover.newest()
-		timeout = min(timeout, time.Until(provenAt)+q.blockTime()/2+proofPatience)
+		timeout = min(timeout, time.Until(provenAt)+q.blockTime()/2+ProofTimeout)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -85,7 +86,7 @@ func TestFewQueriesWaitForAProofWhileSettlementIsDown(t *testing.T) {
 		q := &Service{genesis: genesis.Default(time.Now())}
 		q.ProveWith(nil)
 		q.prover.note(time.Now())
-		time.Sleep(q.blockTime())
+		time.Sleep(q.blockTime() + ProofTimeout)
 		var waiting atomic.Int64
 		for range jsonrpc.MaxReads {
 			waiting.Add(1)
@@ -99,5 +100,30 @@ func TestFewQueriesWaitForAProofWhileSettlementIsDown(t *testing.T) {
 			t.Errorf("%d queries hold a connection", got)
 		}
 		time.Sleep(ProofTimeout)
+	})
+}
+
+// Guarantees: G28.
+func TestAnyNumberOfQueriesOutlastsAFailoverOfSettlement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const failover = 2600 * time.Millisecond // An oracle's long poll at a silent leader ends after 2.5 s.
+		q := &Service{genesis: genesis.Default(time.Now())}
+		q.ProveWith(nil)
+		q.prover.note(time.Now())
+		var queries sync.WaitGroup
+		var failed atomic.Int64
+		for range jsonrpc.MaxReads {
+			time.Sleep(failover / jsonrpc.MaxReads)
+			queries.Go(func() {
+				if q.awaitProof(t.Context(), time.Now()) != nil {
+					failed.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		q.prover.note(time.Now())
+		if queries.Wait(); failed.Load() > 0 {
+			t.Errorf("%d queries have failed", failed.Load())
+		}
 	})
 }

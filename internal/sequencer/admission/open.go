@@ -38,6 +38,7 @@ type OpenPromises struct {
 	// LostUntilMs is a time after which no promise was made that an override or a recovery has lost, or 0.
 	LostUntilMs uint64
 
+	book            *Book
 	batches         []*Batch
 	fence, recorded promise.Sequence
 	final           map[uint64]promise.BlockNumber // by chain ID
@@ -45,10 +46,10 @@ type OpenPromises struct {
 	mayLackLegs bool
 }
 
-// OpenPromises copies one pointer for each batch of the last seconds.
-func (b *Book) OpenPromises() *OpenPromises {
+// OpenPromises copies one pointer for each batch of the last seconds. earlier is nil, or an earlier result that saves work.
+func (b *Book) OpenPromises(earlier *OpenPromises) *OpenPromises {
 	o := &OpenPromises{
-		Next: b.NextSequence, Height: b.Height, batches: slices.Clone(b.batches), fence: b.Fence, recorded: b.Recorded,
+		Next: b.NextSequence, Height: b.Height, book: b, batches: b.unjudgedBatches(earlier), fence: b.Fence, recorded: b.Recorded,
 		final: map[uint64]promise.BlockNumber{},
 	}
 	for i, c := range b.chains {
@@ -59,6 +60,29 @@ func (b *Book) OpenPromises() *OpenPromises {
 		}
 	}
 	return o
+}
+
+// unjudgedBatches returns the batches that may have a promise without a verdict. One leg on a halted chain keeps all later batches in
+// the book until its deadline, and a search must not read those again and again.
+func (b *Book) unjudgedBatches(earlier *OpenPromises) []*Batch {
+	if earlier == nil || earlier.book != b || earlier.Next > b.NextSequence || len(b.batches) == 0 {
+		return slices.Clone(b.batches)
+	}
+	batches := slices.Concat(batchesFrom(earlier.batches, b.batches[0].First), batchesFrom(b.batches, earlier.Next))
+	if earlier.Height != b.Height {
+		batches = slices.DeleteFunc(batches, b.isJudged)
+	}
+	return batches
+}
+
+// isJudged reports whether all promises of a batch are recorded, and all their blocks final.
+func (b *Book) isJudged(batch *Batch) bool {
+	for i := range batch.Count() {
+		if openLegs := b.openLegs.of(batch, i); batch.First+promise.Sequence(i) > b.Recorded || openLegs != nil && *openLegs > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // isOpen reports whether the record has yet to judge a promise.

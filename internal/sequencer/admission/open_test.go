@@ -14,7 +14,7 @@ import (
 func (r *rig) wantOpen(sender byte, want ...promise.Sequence) {
 	r.Helper()
 	var got []promise.Sequence
-	for open, from := r.OpenPromises(), promise.Sequence(0); from < open.Next; {
+	for open, from := r.OpenPromises(nil), promise.Sequence(0); from < open.Next; {
 		page, isComplete := open.Of(common.Address{sender}, from, open.Next, 1, 1<<20)
 		if !isComplete || len(page.Sequences) > 1 {
 			r.Fatalf("a page of sender %d has %v, and whether it is complete is %t", sender, page.Sequences, isComplete)
@@ -28,7 +28,7 @@ func (r *rig) wantOpen(sender byte, want ...promise.Sequence) {
 
 func (r *rig) wantOpenUnknown() {
 	r.Helper()
-	if page, isComplete := r.OpenPromises().Of(common.Address{9}, 0, r.NextSequence, 10, 1<<20); isComplete {
+	if page, isComplete := r.OpenPromises(nil).Of(common.Address{9}, 0, r.NextSequence, 10, 1<<20); isComplete {
 		r.Fatalf("the book takes %v for all open promises", page.Sequences)
 	}
 }
@@ -82,4 +82,28 @@ func TestABeneficiaryIsNoSender(t *testing.T) {
 	r.ask(bind(request, 0))
 	r.wantOpen(1, 1)
 	r.wantOpen(2)
+}
+
+// Guarantees: G26.
+func TestAHaltedChainMakesNoListOfOpenPromisesDearer(t *testing.T) {
+	r := newRig(t)
+	r.promised(spend{from: 1, chain: quay})
+	open := r.OpenPromises(nil)
+	for round := range uint64(10) {
+		r.promised(spend{from: 2, nonce: round})
+		open = r.OpenPromises(open)
+		r.finalize(ferrow, protocol.Inclusion{Block: r.windows[ferrow].First, End: 1})
+		r.windows[ferrow].First++
+		open = r.OpenPromises(open)
+	}
+	last := r.promised(spend{from: 2, nonce: 10})
+	open = r.OpenPromises(open)
+	if len(r.batches) != 12 || len(open.batches) != 2 {
+		t.Errorf("a search reads %d of the book's %d batches", len(open.batches), len(r.batches))
+	}
+	for sender, want := range map[byte]promise.Sequence{1: 1, 2: last.Sequence} {
+		if page, _ := open.Of(common.Address{sender}, 0, open.Next, 10, 1<<20); !slices.Equal(page.Sequences, []promise.Sequence{want}) {
+			t.Errorf("sender %d has the open promises %v", sender, page.Sequences)
+		}
+	}
 }

@@ -21,9 +21,11 @@ func (v *View) Escrow() uint256.Int            { return v.state.Book.Escrow }
 
 // The whole book.
 
-func (v *View) Genesis() *genesis.Genesis             { return v.state.Book.Genesis() }
-func (v *View) Archive() *admission.Archive           { return v.state.Book.Archive() }
-func (v *View) OpenPromises() *admission.OpenPromises { return v.state.Book.OpenPromises() }
+func (v *View) Genesis() *genesis.Genesis   { return v.state.Book.Genesis() }
+func (v *View) Archive() *admission.Archive { return v.state.Book.Archive() }
+func (v *View) OpenPromises(earlier *admission.OpenPromises) *admission.OpenPromises {
+	return v.state.Book.OpenPromises(earlier)
+}
 func (v *View) Accounts() int64                       { return v.state.Book.Accounts() }
 func (v *View) BytesPerSecond() uint64                { return v.state.Book.BytesPerSecond() }
 func (v *View) Busy() bool                            { return v.state.Book.Busy() }

@@ -33,13 +33,13 @@ type openCopy struct {
 
 // NoteOpen gives the searches the book's open promises, if one of them waits for those. It runs on the event loop.
 func (s *Streamer) NoteOpen(now time.Time, book interface {
-	OpenPromises() *admission.OpenPromises
+	OpenPromises(earlier *admission.OpenPromises) *admission.OpenPromises
 }) {
 	var open *admission.OpenPromises
 	switch last := s.open.latest.Load(); {
 	case s.open.isWanted.Load() && now.Sub(last.at).Abs() >= openInterval:
 		s.open.isWanted.Store(false)
-		open = book.OpenPromises()
+		open = book.OpenPromises(last.OpenPromises)
 	case last.OpenPromises == nil || now.Sub(last.at).Abs() < openLife:
 		return
 	}

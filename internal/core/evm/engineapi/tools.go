@@ -40,3 +40,7 @@ type BundleTrial struct {
 	// SeenTime, unless it is 0, is the time that the contracts see.
 	SeenTime uint64
 }
+
+// A FirstOpen is the first block that a new leg can get. eth_atPending, MethodEstimateCalls and MethodUseTool take one, or null,
+// as their last parameter. "pending" is then in that block, if the last leg is in an earlier one.
+type FirstOpen struct{ Number, Time uint64 }
