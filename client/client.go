@@ -241,5 +241,5 @@ func (c *Client) nonceAt(ctx context.Context, chain string, address common.Addre
 // chainRead returns the method with that name at a chain's Ethereum endpoint.
 func chainRead(chain, name string) method {
 	limits := []limit{{"reads of " + chain, chainTurns}, readLimit}
-	return method{path: "chain/" + chain, name: name, ifUnanswered: ErrUnavailable, isUrgent: true, limits: limits}
+	return method{path: "chain/" + chain, name: name, ifUnanswered: ErrUnavailable, isUrgent: true, isRelayed: true, limits: limits}
 }

@@ -136,6 +136,9 @@ type method struct {
 	isUrgent bool
 	// mayWait is true if a call may wait in the book. Its batch then gives up its turn to others.
 	mayWait bool
+	// isRelayed is true for a read that every gateway passes on to the same nodes. If one says that those lack the history, that stands
+	// unless another does better.
+	isRelayed bool
 	// limits are those of which a batch needs a turn each. The turns are taken in this order.
 	limits []limit
 	// retryPause is added after each attempt that settles nothing.
@@ -157,8 +160,8 @@ type rpcCall struct {
 	// isTurnedAway is set if err is one node's objection to the whole message, such as to its API key, or to a field that
 	// its release lacks. That says nothing about the call.
 	isTurnedAway bool
-	// wasPruned is set once a node has said that it no longer knows the answer.
-	wasPruned bool
+	// forgotten is set once a node has said that it no longer knows the answer.
+	forgotten error
 	// rejection is why the latest receipt or network that a node sent was rejected.
 	rejection error
 	// request is set if the call asks for a promise.
@@ -298,7 +301,9 @@ func (m method) toSendAgain(calls []*rpcCall) (again []*rpcCall) {
 func (e *endpoints) dropHopeless(m method, calls []*rpcCall, node string) (rest []*rpcCall) {
 	for _, c := range calls {
 		pruned := isForgotten(c.err)
-		c.wasPruned = c.wasPruned || pruned
+		if pruned {
+			c.forgotten = c.err
+		}
 		wouldRepeat := pruned || c.isTurnedAway || errors.Is(c.err, promise.ErrInvalidReceipt)
 		if wouldRepeat && !slices.Contains(c.ruledOut, node) {
 			c.ruledOut = append(c.ruledOut, node)
@@ -316,6 +321,10 @@ func (e *endpoints) dropHopeless(m method, calls []*rpcCall, node string) (rest 
 
 // giveUp sets the error of a call that got no conclusive answer.
 func (m method) giveUp(c *rpcCall, why error) {
+	if m.isRelayed && c.forgotten != nil {
+		c.err = c.forgotten
+		return
+	}
 	reason := ErrUnavailable
 	if c.mayHaveRun {
 		reason = m.ifUnanswered

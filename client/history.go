@@ -87,7 +87,7 @@ func (c *Client) TransactionStatus(ctx context.Context, txHash common.Hash) (sta
 		status = found
 		return nil
 	}
-	m := method{name: "keelhaul_getTransactionStatus", ifUnanswered: ErrUnavailable, limits: historyLimits}
+	m := method{name: "keelhaul_getTransactionStatus", ifUnanswered: ErrUnavailable, isRelayed: true, limits: historyLimits}
 	err = c.gateways.callOne(ctx, m, accept, txHash)
 	return status, err
 }

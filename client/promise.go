@@ -107,7 +107,7 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 		mayBeIncluded := calls[i].mayHaveRun || f.calls == nil
 		if errors.Is(f.err, ErrNonceTooLow) && mayBeIncluded {
 			f.err = c.explainSpentNonce(lookups, f, calls[i])
-		} else if f.err != nil && mayBeIncluded && calls[i].wasPruned {
+		} else if f.err != nil && mayBeIncluded && calls[i].forgotten != nil {
 			f.err = c.unlessIncluded(lookups, f.request.Txs, f.err)
 		}
 		switch {

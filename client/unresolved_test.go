@@ -153,3 +153,12 @@ func TestAForgottenChainLeavesAnUnknownOutcomeUnknown(t *testing.T) {
 		}
 	})
 }
+
+func TestADeadGatewayDoesNotHideThatAnotherHasSaidPruned(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := clientOf(gateway(t, "keelhaul_getTransactionStatus", refusal.Pruned), deadURL)
+		if _, err := c.TransactionStatus(t.Context(), txs[0].Hash()); !errors.Is(err, ErrPruned) {
+			t.Error(err)
+		}
+	})
+}

@@ -60,8 +60,8 @@ export class RpcCall<T> {
   isTurnedAway = false
   /** The call asks for a promise for transactions that were never sent before. */
   isNew = false
-  /** A node has said that it no longer knows the answer. */
-  wasPruned = false
+  /** Is set once a node has said that it no longer knows the answer. */
+  forgotten?: Error
   /** The nodes that would only answer the same again: `pruned`, an invalid receipt, or turning the message away. */
   readonly ruledOut = new Set<Link>()
   /** Reports whether a refusal rules out the copies that nodes may still hold. */
@@ -276,6 +276,9 @@ function mayDoBetterElsewhere<T>(call: RpcCall<T>): boolean {
 
 /** Sets the error of a call that got no conclusive answer. */
 function giveUp<T>(method: Method, call: RpcCall<T>) {
+  // Every gateway passes these reads on to the same nodes. If one says that those lack the history, that stands unless another does better.
+  const isRelayed = method.path !== undefined || method.name === 'keelhaul_getTransactionStatus'
+  if (isRelayed && call.forgotten) return void (call.outcome = { error: call.forgotten })
   const reason = call.mayHaveRun ? 'outcome_unknown' : 'unavailable'
   const cause = call.rejection ?? call.outcome.error
   call.outcome = { error: new KeelhaulError(reason, `${reason}: gave up on ${method.name} after: ${cause}`, { cause }) }
@@ -297,7 +300,7 @@ function toSendAgain<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
       if (hadNoPromise) call.outcome = { error: new KeelhaulError('expired', "expired: the request's limits have passed") }
       if (hadNoPromise || call.isRuledOutBy(error)) continue
     }
-    call.wasPruned ||= isForgotten(error)
+    if (isForgotten(error)) call.forgotten = error
     // Browsers do not tell whether a request that failed had been sent.
     const unanswered = !isRefusal(error) || isReason(error, 'outcome_unknown')
     // These refusals come before anyone has looked for an earlier copy.

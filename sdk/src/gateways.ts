@@ -137,7 +137,7 @@ export class Gateways {
     const method = { name: 'keelhaul_promise', writes: true, mayRunLate: true, urgent: true, turns: this.turns }
     await this.pool.batch(method, calls)
     const isForgotten = (call: RpcCall<Receipt>) =>
-      call.wasPruned && isReason(call.outcome.error, 'pruned', 'lost', 'outcome_unknown', 'unavailable')
+      call.forgotten !== undefined && isReason(call.outcome.error, 'pruned', 'lost', 'outcome_unknown', 'unavailable')
     const needsLookup = (call: RpcCall<Receipt>) =>
       (isReason(call.outcome.error, 'nonce_too_low') || isForgotten(call)) && (call.mayHaveRun || !areNew)
     const explainErrors = async () => {

@@ -227,3 +227,8 @@ test('the fates on a removed chain come from the record', async (t) => {
     assert.deepEqual([...(await keelhaul.getFates({ txs: [tx] })), (await endOf(keelhaul.cancel({ txs: [tx] })))?.reason], [fate, reason])
   }
 })
+
+test('a failing gateway does not hide that another has said pruned', async (t) => {
+  const gateways = ['pruned', slowly('unavailable')].map((answer) => new TinyNetwork().serve(t, { keelhaul_getTransactionStatus: () => answer }))
+  await assert.rejects(connect(...(await Promise.all(gateways))).getTransactionStatus({ hash: zeroHash }), { reason: 'pruned' })
+})
