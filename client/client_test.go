@@ -31,6 +31,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/testing/memnet"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -861,7 +862,7 @@ func TestAbandonedHandshakesDoNotKeepAClientFromDialing(t *testing.T) {
 	defer listener.Close()
 	for i := range 120 {
 		ctx, abandon := context.WithCancel(t.Context())
-		go untilSilence(false).Call(ctx, "https://"+listener.Addr().String(), nil, "keelhaul_slots")
+		go rpcclient.Transport(rpcclient.Direct).Call(ctx, "https://"+listener.Addr().String(), nil, "keelhaul_slots")
 		_ = listener.(*net.TCPListener).SetDeadline(time.Now().Add(30 * time.Second))
 		silent, err := listener.Accept()
 		if err != nil {
