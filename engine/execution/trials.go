@@ -193,7 +193,10 @@ func (t *trial) paidSince(balance, tips *big.Int, gas uint64) (_ api.CoinbasePay
 
 // HaveCode implements engineapi.MethodHaveCode.
 func (r *Reads) HaveCode(addresses []common.Address) (bool, error) {
-	pending, err := r.engine.pendingState()
+	pending, err := r.engine.viewOfNextLeg(nil)
+	if err == nil {
+		pending, err = r.engine.orLaterHead(pending)
+	}
 	for i := 0; i < len(addresses) && err == nil; i++ {
 		var a account
 		if a, err = pending.account(addresses[i]); a.codeHash != (common.Hash{}) && a.codeHash != types.EmptyCodeHash || pending.isPrecompile(addresses[i]) {
@@ -229,6 +232,9 @@ func (v view) isPrecompile(address common.Address) bool {
 // EstimateCalls implements engineapi.MethodEstimateCalls. Each call runs after those before it.
 func (r *Reads) EstimateCalls(ctx context.Context, from common.Address, calls []api.PlannedCall, open *engineapi.FirstOpen) ([]api.Estimate, error) {
 	pending, err := r.engine.viewOfNextLeg(open)
+	if err == nil && !slices.ContainsFunc(calls, api.PlannedCall.NeedsPending) {
+		pending, err = r.engine.orLaterHead(pending)
+	}
 	if err != nil {
 		return nil, notReadyError{err}
 	}

@@ -73,3 +73,14 @@ func TestAPaymentToAPrecompileIsNoPlainTransfer(t *testing.T) {
 	want(t, "whether a payment to Bob runs code", must(r.reads().HaveCode([]common.Address{bob})), false)
 	want(t, "whether one to ecrecover does", must(r.reads().HaveCode([]common.Address{bob, {19: 1}})), true)
 }
+
+func TestAPaymentToASealedContractIsEstimatedWhileThePendingStateStandsStill(t *testing.T) {
+	r := newRig(t)
+	r.feed(r.block(1))
+	r.seal(r.block(1))
+	creation, contract := r.run(clock)
+	r.seal(r.block(2, creation))
+	want(t, "whether it has code", must(r.reads().HaveCode([]common.Address{contract})), true)
+	estimates := must(r.reads().EstimateCalls(t.Context(), alice, []api.PlannedCall{{To: &contract}}, nil))
+	want(t, "whether the estimate runs that code", estimates[0].Gas > 40_000, true)
+}

@@ -46,6 +46,15 @@ func (e *Engine) viewOf(hash common.Hash) (*view, error) {
 	return &view{chain: e.chain, database: s.Database(), sealed: s.Reader(), headers: []*types.Header{header}}, nil
 }
 
+// orLaterHead is for a read at "pending" that has waited for no leg. While the executor has a backlog, that state stands still, and
+// the last sealed block may be later.
+func (e *Engine) orLaterHead(pending *view) (*view, error) {
+	if head := e.chain.CurrentBlock(); head.Number.Cmp(pending.header().Number) >= 0 {
+		return e.viewOf(head.Hash())
+	}
+	return pending, nil
+}
+
 // header returns that of the view's last block.
 func (v view) header() *types.Header { return v.headers[len(v.headers)-1] }
 

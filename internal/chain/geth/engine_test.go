@@ -17,6 +17,7 @@ import (
 
 	. "github.com/keelhaul/keelhaul/internal/chain/chaintest"
 	"github.com/keelhaul/keelhaul/internal/chain/engine"
+	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -46,4 +47,31 @@ func TestAGethThatNamesItsHeadButImportsNothingClosesTheChain(t *testing.T) {
 	}
 	stop()
 	running.Wait()
+}
+
+func TestARestartedNodeTakesALostEngineForUnfitBeforeItsFirstOrder(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"result":{"number":"0x0"}}`) }))
+	defer server.Close()
+	e := NewEngine(Client{URL: server.URL, JWTFile: os.DevNull}, genesis.Default(GenesisTime), 0, nil, nil)
+	e.Follow(&engine.Outlook{Blocks: []engine.Order{{Header: protocol.Header{Number: 100}}}})
+	if err := e.checkHead(t.Context()); !strings.Contains(fmt.Sprint(err), "only reached block 0 of 100") {
+		t.Errorf("the engine reports: %v", err)
+	}
+}
+
+// A pruningDisk lets its node prune.
+type pruningDisk struct{ Disk }
+
+func (pruningDisk) Retention() engineapi.Retention { return engineapi.Retention{SpareBytes: 1} }
+
+func TestOnlyANodeThatCannotPruneStopsAtTheBoundOnItsHistory(t *testing.T) {
+	g := genesis.Default(GenesisTime)
+	e := NewEngine(Client{}, g, 0, blockstore.New(g, t.TempDir(), disk.Options{}), nil)
+	defer e.blocks.Close()
+	h := protocol.Header{Number: 1, TxRoot: protocol.TxRoot(nil)}
+	Want(t, "error", e.blocks.Add(blockstore.ID{Number: 1, Hash: h.Hash(g)}, [][]byte{blockstore.EncodeSeal(&h, 0)}), nil)
+	e.MaxHistoryBytes, e.RetainBytes = 1, 1<<20
+	Want(t, "whether an archive is full", e.CheckRoom() != nil, true)
+	e.Disk = pruningDisk{}
+	Want(t, "the error of a node that prunes", e.CheckRoom(), nil)
 }
