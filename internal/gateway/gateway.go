@@ -164,8 +164,10 @@ func (g *gateway) sendReplies(answered time.Time, group *replyGroup) {
 	defer replyGroups.Put(group)
 	defer clear(results)
 	reader.genesis, reader.batch = g.node.Net.Current(), nil
-	heard := g.pipeline.Heard()
-	reader.needsUpgrade = heard != nil && heard.NeedsUpgrade
+	reader.needsUpgrade, reader.slots = false, nil
+	if heard := g.pipeline.Heard(); heard != nil {
+		reader.needsUpgrade, reader.slots = heard.NeedsUpgrade, heard.Slots
+	}
 	for i := range results {
 		target := results[i].Tag
 		result, err := reader.replyTo(&results[i])

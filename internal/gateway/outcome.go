@@ -38,8 +38,9 @@ type outcomeReader struct {
 	genesis *genesis.Genesis
 	batch   *protocol.SignedBatch
 	tree    promise.Tree
-	// needsUpgrade is that of the leader's last heartbeat.
+	// needsUpgrade and slots are those of the leader's last heartbeat.
 	needsUpgrade bool
+	slots        []protocol.OpenSlot
 }
 
 // replyTo returns the result and the error with which to answer a request that has ended. A payment that is already
@@ -226,8 +227,13 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 				r.genesis.PenaltyMultiple, bought.Dec())
 		}
 		return o.Refusal.Because("no fee buys a penalty above %s wei", r.genesis.MaxPenalty.Dec())
+	case refusal.ChainLagging:
+		if int(o.Chain) < len(r.slots) && r.slots[o.Chain].Closure != protocol.NotClosed {
+			return o.Refusal.Because("%s gets no promises, because %s", chain.Name, r.slots[o.Chain].Closure)
+		}
+		return o.Refusal.Because("on %s", chain.Name)
 	case refusal.InsufficientFunds, refusal.BlockFull, refusal.AccountBusy, refusal.SenderRecovering,
-		refusal.ChainLagging, refusal.TooEarly, refusal.Contended:
+		refusal.TooEarly, refusal.Contended:
 		return o.Refusal.Because("on %s", chain.Name)
 	}
 	return o.Refusal

@@ -49,9 +49,10 @@ func TestARepeatCostsItsSenderNothingAtAGatewayThatHasSeenNoPromise(t *testing.T
 }
 
 func TestARefusalSaysWhatCanBeChanged(t *testing.T) {
-	r := outcomeReader{genesis: genesis.Default(time.Now())}
+	r := outcomeReader{genesis: genesis.Default(time.Now()), slots: []protocol.OpenSlot{{Closure: protocol.MembersLackSpace}}}
 	for hint, outcome := range map[string]protocol.Outcome{
 		"no fee buys a penalty above " + r.genesis.MaxPenalty.Dec(): {Refusal: refusal.PenaltyTooLow},
+		"members are too full":          {Refusal: refusal.ChainLagging},
 		"the sender of txs[2]":          {Refusal: refusal.NonceTooHigh, Leg: 2},
 		"an earlier leg of the request": {Refusal: refusal.NonceTooLow, Leg: 1},
 	} {

@@ -41,7 +41,10 @@ func (s *Sequencer) chainHealth(chain int) api.ChainHealth {
 	}
 	health.Exhausted = s.book.Exhausted(chain)
 	health.NeedsUpgrade = s.Serving() && s.book.NeedsUpgrade()
-	health.Accepting = s.Serving() && s.openSlot(chain).Accepting
+	if s.Serving() {
+		slot := s.openSlot(chain)
+		health.Accepting, health.ClosedBecause = slot.Accepting, slot.Closure.String()
+	}
 	return health
 }
 

@@ -97,6 +97,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		for i := range s.chains.Count() {
 			heartbeat.Slots = append(heartbeat.Slots, s.openSlot(i))
 		}
+		s.logClosures(heartbeat.Slots)
 		oldestWaiting = intake.FindOldestWaiting(s.service.filler.Frames, s.service.queue.Frames)
 	}
 	for _, gateway := range s.host.Gateways() {

@@ -74,6 +74,7 @@ type service struct {
 	filler   *order.Filler
 	importer *chains.Importer
 	notifier *deliver.Notifier
+	closures []closureLog // by chain
 }
 
 // State returns the replica's state. It is derived and not stored, because Raft and settlement can change it with any

@@ -337,6 +337,7 @@ func (c *Chain) sendPong(now time.Time, r *replica) {
 		Sequence:  c.highestSequence(),
 		Intent:    c.intent(now),
 		Stalled:   c.isStalled(now),
+		StalledBy: c.stalledBy(now),
 		CutOff:    c.isCutOff(now),
 		Executed:  c.describeExecuted(),
 		Credited:  s.describeCredited(ping.Unfunded),

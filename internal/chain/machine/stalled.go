@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -36,11 +37,22 @@ func (o *engineOutage) beganWithin(now time.Time, d time.Duration) bool {
 	return !o.stoppedAt.IsZero() && now.Sub(o.stoppedAt) < d
 }
 
-// isStalled returns Pong.Stalled. The requests that were on their way when geth stopped are still served.
-func (c *Chain) isStalled(now time.Time) bool {
-	lacksEngine := c.engine.Err() != nil && !c.departure.engine.beganWithin(now, farewellTime)
-	lacksSchedule := c.clock.isInDoubt() || c.state.hasUnrecordedGap()
-	return lacksEngine || lacksSchedule || c.saving.waited(now) > maxSaveWait || c.keepers.lackSpace(c.keeperLagLimit())
+// isStalled returns Pong.Stalled.
+func (c *Chain) isStalled(now time.Time) bool { return c.stalledBy(now) != protocol.NotClosed }
+
+// stalledBy returns Pong.StalledBy. The requests that were on their way when geth stopped are still served.
+func (c *Chain) stalledBy(now time.Time) protocol.Closure {
+	switch {
+	case c.engine.Err() != nil && !c.departure.engine.beganWithin(now, farewellTime):
+		return protocol.EngineFails
+	case c.clock.isInDoubt() || c.state.hasUnrecordedGap():
+		return protocol.ScheduleInDoubt
+	case c.saving.waited(now) > maxSaveWait:
+		return protocol.DiskHangs
+	case c.keepers.lackSpace(c.keeperLagLimit()):
+		return protocol.MembersLackSpace
+	}
+	return protocol.NotClosed
 }
 
 // keeperLagLimit returns how many blocks a working member's report may be behind another's.

@@ -54,6 +54,7 @@ func TestAChainTakesNoPromisesWhileMostMembersLackSpace(t *testing.T) {
 	Want(t, "stalled by one member", r.isStalled(r.Now), false)
 	r.keepers.note("b", &protocol.Copied{LacksSpace: true})
 	Want(t, "stalled by two", r.isStalled(r.Now), true)
+	Want(t, "the cause", r.stalledBy(r.Now), protocol.MembersLackSpace)
 	r.keepers.note("a", new(protocol.Copied))
 	Want(t, "stalled once one has room again", r.isStalled(r.Now), false)
 }

@@ -7,6 +7,8 @@ type ChainHealth struct {
 	DelayMs *uint64 `json:"delayMs"`
 	// Accepting is true if the replica leads and makes promises for the chain.
 	Accepting bool `json:"accepting"`
+	// ClosedBecause says why a replica that leads makes none, as in "its engine does not work".
+	ClosedBecause string `json:"closedBecause,omitempty"`
 	// Paused is true if the operator has paused the chain.
 	Paused bool `json:"paused"`
 	// Exhausted is true if too little collateral is left to back any promise on the chain.

@@ -70,7 +70,9 @@ type Pong struct {
 	Forgotten promise.BlockNumber `pb:"6"`
 	Intent    Intent              `pb:"40"`
 	// Stalled says that the node takes legs, but that its engine or a disk keeps it from making them final now.
-	Stalled bool `pb:"55"`
+	// StalledBy says which, unless the node is of release 6.
+	Stalled   bool    `pb:"55"`
+	StalledBy Closure `pb:"731"`
 	// CutOff says that settlement goes on without this node. So its twin's blocks become final, whatever this one holds.
 	CutOff bool `pb:"70"`
 	// Saved is nil from a node of release 5, which has all that it holds on disk.
@@ -195,8 +197,9 @@ type ChainStatus struct {
 	// Disconnected says that the chain has closed its connections to this sequencer, and has not answered since.
 	Disconnected bool `pb:"30"`
 	// Stalled says that no node of the chain is known that can seal, and is not cut off. See Pong.
-	Stalled bool   `pb:"55"`
-	Saved   *Saved `pb:"400"`
+	Stalled   bool    `pb:"55"`
+	StalledBy Closure `pb:"731"`
+	Saved     *Saved  `pb:"400"`
 	// Executed is that of the slower node, since the other may die.
 	Executed *Executed `pb:"651"`
 }

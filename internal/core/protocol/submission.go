@@ -102,6 +102,8 @@ type OpenSlot struct {
 	LastLostBlock promise.BlockNumber `pb:"320"`
 	// ChainLeadMs is by how much the chain's clock is ahead of TimeMs, if that is over ClockToleranceMs.
 	ChainLeadMs uint64 `pb:"420"`
+	// Closure says why the chain is not Accepting, unless the leader is of release 6.
+	Closure Closure `pb:"731"`
 }
 
 // Submit carries one frame of requests. Within a session, the leader accepts frames only in the order 0, 1, 2 and so

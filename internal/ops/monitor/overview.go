@@ -315,6 +315,8 @@ func (o *Overview) checkChains(lagLimit time.Duration) {
 			o.reportCollateral("%s gets no promises, for lack of collateral or of a surety", c.Name)
 		case c.DelayMs != nil && int64(*c.DelayMs) > lagLimit.Milliseconds():
 			o.report("%s lags, and gets no promises", c.Name)
+		case c.ClosedBecause != "":
+			o.report("%s gets no promises: %s", c.Name, c.ClosedBecause)
 		default:
 			o.report("%s gets no promises", c.Name)
 		}

@@ -144,6 +144,7 @@ func (c *nodeLink) ownStatus(now time.Time) protocol.ChainStatus {
 		Sealed:    c.lastPong.Sealed,
 		Sequence:  c.lastPong.Sequence,
 		Stalled:   c.lastPong.Stalled,
+		StalledBy: c.lastPong.StalledBy,
 		Saved:     c.lastPong.Saved,
 		Executed:  c.lastPong.Executed,
 	}

@@ -9,12 +9,13 @@ import (
 
 // OpenSlot returns the block, prices and limits that a request on a chain would meet now.
 func (w *WindowChooser) OpenSlot(now time.Time, chain int, commitMargin time.Duration, logIsStalled bool) protocol.OpenSlot {
-	window := w.BlockWindow(now, chain, commitMargin)
+	window, _, closure := w.chooseWindow(now, chain, commitMargin)
 	slot := w.book.Slot(chain, &window)
 	slot.Accepting = slot.Accepting && !w.settlement.IsStale(now) && !logIsStalled && !w.book.NeedsUpgrade()
 	slot.Restarting = !w.book.Paused(chain) && w.chains.links[chain].isRestarting(now, w.network.Tuning.LagLimit, &window)
 	if !slot.Accepting {
 		slot.MaxPenalty.Clear()
+		slot.Closure = w.firstClosure(now, chain, closure, logIsStalled)
 	}
 	slot.SuggestedGasPrice = w.gasPricePeaks[chain].observe(now, slot.SuggestedGasPrice)
 	closedUntilMs := now.Add(w.network.Tuning.Cutoff).UnixMilli()
@@ -33,6 +34,24 @@ func (w *WindowChooser) OpenSlot(now time.Time, chain int, commitMargin time.Dur
 	}
 	slot.OpenSinceMs = w.lastClosed[chain].byMs
 	return slot
+}
+
+// firstClosure returns why a slot is not accepting, given the closure of its window. A cause that the chain's own trouble may only
+// follow from comes first.
+func (w *WindowChooser) firstClosure(now time.Time, chain int, ofWindow protocol.Closure, logIsStalled bool) protocol.Closure {
+	switch {
+	case w.book.Paused(chain):
+		return protocol.PausedByOperator
+	case logIsStalled:
+		return protocol.LogIsStalled
+	case w.settlement.IsStale(now):
+		return protocol.SettlementIsSilent
+	case ofWindow != protocol.NotClosed:
+		return ofWindow
+	case w.book.Exhausted(chain):
+		return protocol.CollateralIsExhausted
+	}
+	return protocol.BookIsNotReady
 }
 
 // A closing says that a block had closed by a time. The cut-off moves, so the present one does not tell a client which

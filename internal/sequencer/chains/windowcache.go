@@ -54,7 +54,7 @@ func (c *WindowCache) Update(now time.Time, w *WindowChooser, commitMargin time.
 		inputs:  inputs, chosenAt: now, lifetime: windowLifetime, firstSequence: book.NextSequence(),
 	}
 	for chain := range book.Genesis().Running {
-		window, lifetime := w.chooseWindow(now, chain, commitMargin)
+		window, lifetime, _ := w.chooseWindow(now, chain, commitMargin)
 		c.windows[chain] = window
 		if window.Healthy {
 			c.lifetime = min(c.lifetime, lifetime)

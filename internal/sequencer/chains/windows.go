@@ -1,6 +1,7 @@
 package chains
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -61,21 +62,24 @@ func (w *WindowChooser) SetBookIsComplete(isComplete bool) { w.bookIsComplete = 
 // BlockWindow returns which of a chain's blocks may be promised by an entry whose commit takes commitMargin longer than
 // usual. The window is closed, and its First is 0, if the chain may get no promises now.
 func (w *WindowChooser) BlockWindow(now time.Time, chain int, commitMargin time.Duration) admission.BlockWindow {
-	window, _ := w.chooseWindow(now, chain, commitMargin)
+	window, _, _ := w.chooseWindow(now, chain, commitMargin)
 	return window
 }
 
-// chooseWindow is BlockWindow. For an open window it also returns the time until the chain's next cut-off or seal.
-func (w *WindowChooser) chooseWindow(now time.Time, chain int, commitMargin time.Duration) (admission.BlockWindow, time.Duration) {
+// chooseWindow is BlockWindow. For an open window it also returns the time until the chain's next cut-off or seal, and for
+// a closed one the cause.
+func (w *WindowChooser) chooseWindow(
+	now time.Time, chain int, commitMargin time.Duration,
+) (admission.BlockWindow, time.Duration, protocol.Closure) {
 	g := w.network.Current() // The status may show a gap in the chain's slots that the book has yet to hear of.
 	tuning := &w.network.Tuning
 	link := &w.chains.links[chain]
 	status := link.bestStatus(now)
 	if !w.settlement.Knows(chain) {
-		return admission.BlockWindow{}, 0
+		return admission.BlockWindow{}, 0, protocol.UnknownToSettlement
 	}
 	if !status.Known {
-		return w.windowWithoutStatus(now, chain), 0
+		return w.windowWithoutStatus(now, chain), 0, protocol.NeverHeard
 	}
 	chainMs := int64(status.ArrivalMs - status.DelayMs) // a lower bound for the chain's clock now
 	// No block beyond LastOpenable is closed for good, because the chain may lie, or resume its slots after a gap.
@@ -93,41 +97,45 @@ func (w *WindowChooser) chooseWindow(now time.Time, chain int, commitMargin time
 	// A chain whose blocks do not reach settlement would miss its deadlines, however quickly the chain takes legs.
 	firstUnfinal := w.settlement.Status().Chains[chain].Final + 1
 	finalityLag := time.Duration(chainMs-g.SealMs(chain, firstUnfinal)) * time.Millisecond
-	// The requests that were on their way when a restart began are still served.
-	if (link.disconnected() && !isAway) || status.DelayMs > timing.Millis(tuning.LagLimit) || finalityLag > w.settlement.HalfGrace() {
-		return window, 0
+	switch {
+	case link.disconnected() && !isAway: // The requests that were on their way when a restart began are still served.
+		return window, 0, protocol.NodeIsGone
+	case status.DelayMs > timing.Millis(tuning.LagLimit):
+		return window, 0, protocol.LegsAreLate
+	case finalityLag > w.settlement.HalfGrace():
+		return window, 0, cmp.Or(status.StalledBy, protocol.FinalityIsLate)
 	}
 	mayBeExcused := w.settlement.Status().Chains[chain].Surety != nil && !g.Chains[chain].HasBroughtState()
 	if mayBeExcused && w.settlement.MayBeInOutage(now) {
-		return window, 0
+		return window, 0, protocol.SettlementInOutage
 	}
 	if status.Stalled { // Users can see that, and could buy promises that are likely to break.
-		return window, 0
+		return window, 0, cmp.Or(status.StalledBy, protocol.ChainIsStalled)
 	}
 	if chainMs < max(g.TimeMs, g.Chains[chain].StartMs) { // Before the launch, even the first block may be further ahead than any request allows.
-		return window, 0
+		return window, 0, protocol.NotLaunched
 	}
 
 	// A leader that serves has decided every promise that was ever sent. So a chain that knows a later one is faulty,
 	// or has heard of an override that this leader has missed.
 	if w.bookIsComplete && status.Sequence >= w.book.NextSequence() {
-		return window, 0
+		return window, 0, protocol.KnowsLaterPromises
 	}
 
 	// The measured delay is that of earlier legs. A burst that was admitted since then has yet to show in the delay.
 	backlog := w.backlogTime(chain, &status)
 	if backlog+commitMargin > MaxExtraMargin {
-		return window, 0
+		return window, 0, protocol.BacklogTooLong
 	}
 	closedUntilMs := w.closedUntilMs(&status, backlog, commitMargin)
 	if closedUntilMs-chainMs > protocol.MaxCutoff.Milliseconds() {
-		return window, 0
+		return window, 0, protocol.BacklogTooLong
 	}
 	lastClosed := max(g.BlockAt(chain, closedUntilMs), window.Due)
 	// A closed block never opens again. So after the chain's clock was set back, the first open block may be further
 	// ahead than any promise may be.
 	if max(lastClosed+1, w.firstOpen(chain)) > g.BlockAt(chain, chainMs+protocol.MaxCutoff.Milliseconds())+1 {
-		return window, 0
+		return window, 0, protocol.ClockWentBack
 	}
 	window.First = lastClosed + 1
 	if status.Executed != nil && w.book.Rules() >= admission.Rules11 {
@@ -149,7 +157,7 @@ func (w *WindowChooser) chooseWindow(now time.Time, chain int, commitMargin time
 	ownLag := min(finalityLag, timing.Elapsed(w.allFinalAt[chain], now)) // To wait for the log is no trouble of the chain.
 	window.Healthy = delay <= tuning.SilenceLimit && ownLag <= tuning.FinalityLimit && !link.disconnected()
 	lifetimeMs := min(g.SealMs(chain, window.First)-closedUntilMs, g.SealMs(chain, window.Due+1)-chainMs)
-	return window, time.Duration(max(lifetimeMs, 1)) * time.Millisecond
+	return window, time.Duration(max(lifetimeMs, 1)) * time.Millisecond, protocol.NotClosed
 }
 
 // closedUntilMs returns the time, on a chain's clock, up to which the seals of its blocks are too near for new legs.
