@@ -55,11 +55,33 @@ func Bind(legs []UnsignedLeg, o Options) (*promise.Bundle, error) {
 			return nil, err
 		}
 	}
+	bySender := map[common.Address][]*types.Transaction{}
+	for _, leg := range legs {
+		bySender[leg.From] = append(bySender[leg.From], types.NewTx(leg.Tx))
+	}
+	for _, own := range bySender {
+		if len(bySender) > 1 && areMarkedWhole(own) {
+			return nil, fmt.Errorf("%w: by their fees, one sender's legs would pass for a whole bundle; change a fee by a wei", ErrMalformed)
+		}
+	}
 	hash := bundle.Hash()
 	for _, leg := range legs {
 		*leg.Tx = *boundTo(hash, *leg.Tx)
 	}
 	return bundle, nil
+}
+
+// wholeMark is what the tags of a bundle's legs add up to if a Pipeline has signed all of them. A binding is only a hash, so nothing
+// else tells from the legs alone that none is missing. See journal/one-way-to-an-unknown-outcome.md.
+const wholeMark = 0x4b6565
+
+// areMarkedWhole reports whether some legs bear the wholeMark. A single leg never does, since its tag must stay random.
+func areMarkedWhole(legs []*types.Transaction) bool {
+	var sum uint64
+	for _, tx := range legs {
+		sum += tagOf(tx.GasTipCap(), tx.GasFeeCap())
+	}
+	return len(legs) > 1 && sum%feeChoices == wholeMark
 }
 
 func boundTo(bundle common.Hash, tx types.DynamicFeeTx) *types.DynamicFeeTx {

@@ -82,9 +82,12 @@ type repeatable struct {
 	payout Payout
 	// request is what a withdrawal's last attempt has sent, while a copy of that may be on its way.
 	request *Request
-	// sent is when a replacement's last attempt has ended.
+	// sent is the latest time at which copies may have left that this Client cannot follow: a replacement's, or another Client's.
 	sent time.Time
 }
+
+// mayHaveStrayCopies reports whether the copies that left at sent may still be within their limits.
+func (r *repeatable) mayHaveStrayCopies() bool { return time.Since(r.sent) < replaceTimeout }
 
 func (r *repeatable) isSameCall(other *repeatable) bool {
 	isSameAmount := r.amount == nil || other.amount == nil || r.amount.Cmp(other.amount) == 0
@@ -112,7 +115,9 @@ func (u *unknownCalls) recall(repeat repeatable, fits func(*repeatable) bool) re
 			return call
 		}
 	}
-	repeat.isInDoubt = repeat.tag != 0
+	if repeat.isInDoubt = repeat.tag != 0; repeat.isInDoubt {
+		repeat.sent = time.Now()
+	}
 	return repeat
 }
 

@@ -365,6 +365,20 @@ func TestAnotherClientTellsAWithdrawalByItsTag(t *testing.T) {
 	})
 }
 
+func TestAnotherClientsWithdrawalStaysUnknownUntilItsCopyHasExpired(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := new(tinyNetwork)
+		n.refuseWrites(refusal.ChainLagging)
+		c := clientOf(n.serve(t, nil))
+		for _, want := range []error{ErrOutcomeUnknown, ErrChainLagging} {
+			if _, err := c.Withdraw(t.Context(), key, WithdrawOptions{Chain: "ferrow", Amount: seven, Nonce: new(uint64), Tag: 3}); !errors.Is(err, want) {
+				t.Errorf("the repeat ends in %v, and not in %v", err, want)
+			}
+			time.Sleep(replaceTimeout)
+		}
+	})
+}
+
 func TestAWithdrawalThatHasExpiredIsSignedAnew(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		n := new(tinyNetwork)

@@ -19,7 +19,7 @@ var errPartOfBundle = fmt.Errorf("%w: these legs are or may be only a part of th
 // and keep their beneficiary and penalty as far as this Client or their promise tells those.
 //
 // Renew sends no part of a bundle alone, unless the rest has landed. So it ends in ErrMalformed if another sender's leg is given, if
-// the promise of bound legs has others that have not landed, or if nothing tells what a single bound leg is bound to.
+// the promise of bound legs has others that have not landed, or if nothing shows that bound legs are a whole bundle.
 func (c *Client) Renew(
 	ctx context.Context, key *ecdsa.PrivateKey, originals []*types.Transaction, options Options, change func(*Call),
 ) (*Replacement, error) {
@@ -59,7 +59,7 @@ func (r *replacer) keepBundleWhole(ctx context.Context, options *Options) error 
 	if len(bound) == 0 {
 		return nil
 	}
-	terms, err := r.pipeline.client.termsOfWholeBundle(ctx, bound)
+	terms, err := r.pipeline.client.termsOfWholeBundle(ctx, bound, *options)
 	if options.Binding == BindBundles {
 		options.Binding = BindAlways
 	}
@@ -73,19 +73,22 @@ func (r *replacer) keepBundleWhole(ctx context.Context, options *Options) error 
 }
 
 // termsOfWholeBundle returns what is known of the terms of one sender's bound legs, or fails if their bundle has other legs that have
-// not landed. A binding is only a hash, so several legs with one binding count as a whole bundle if nothing tells otherwise.
-func (c *Client) termsOfWholeBundle(ctx context.Context, legs []*types.Transaction) (Options, error) {
+// not landed. Terms that are given or remembered, the legs' fees or their promise must show that it has none.
+func (c *Client) termsOfWholeBundle(ctx context.Context, legs []*types.Transaction, given Options) (Options, error) {
 	request := &Request{Txs: legs}
+	candidates := []Options{{}, {Beneficiary: given.Beneficiary, Penalty: given.Penalty, MinPenalty: given.MinPenalty}, given}
 	for _, remembered := range []*requestSet{&c.refusedBundles, &c.unresolved} {
 		if copies, found := remembered.find(request.id()); found {
-			request.Options = copies.sent.clone()
-			if bundle, err := request.Bundle(); err == nil && bundle.Hash() == bindingOf(legs[0]) {
-				return request.Options, nil
-			}
+			candidates = append(candidates, copies.sent.clone())
 		}
 	}
-	isSeveral := len(legs) > 1 && !slices.ContainsFunc(legs, func(tx *types.Transaction) bool { return bindingOf(tx) != bindingOf(legs[0]) })
-	if isSeveral { // An outage of the oracles must not hold these up.
+	for _, request.Options = range candidates {
+		if bundle, err := request.Bundle(); err == nil && bundle.Hash() == bindingOf(legs[0]) {
+			return request.Options, nil
+		}
+	}
+	isMarked := areMarkedWhole(legs)
+	if isMarked { // An outage of the oracles must not hold these up.
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
@@ -97,7 +100,7 @@ func (c *Client) termsOfWholeBundle(ctx context.Context, legs []*types.Transacti
 		}
 		status, err := c.TransactionStatus(ctx, tx.Hash())
 		switch {
-		case status == nil && isSeveral:
+		case status == nil && isMarked:
 			return terms, nil
 		case isTransient(err):
 			return terms, err

@@ -31,6 +31,10 @@ type renewal struct {
 	// Senders has "own" or "other" for each leg of a bound bundle, and Given the indexes of those that the caller gives.
 	Senders []string
 	Given   []int
+	// BySend says that a Pipeline has signed and bound the legs, which were then refused.
+	BySend bool
+	// HasNoTerms says that the legs are bound only to each other.
+	HasNoTerms bool
 	// Promised has the fates of the legs in the bundle's broken promise, if it had one.
 	Promised []LegFate
 	// OtherHasLanded says that the other sender's leg is in a final block.
@@ -42,6 +46,11 @@ type renewal struct {
 }
 
 func (c *renewal) sign(t *testing.T, other *ecdsa.PrivateKey) (signed []*types.Transaction) {
+	if c.BySend {
+		refuses := new(tinyNetwork)
+		refuses.refuseWrites(refusal.Expired)
+		return clientOf(refuses.serve(t, nil)).Pipeline(t.Context(), key).Send(Options{}, slices.Repeat([]Call{step(7)}, len(c.Senders))...).Txs()
+	}
 	keys, nonces := map[string]*ecdsa.PrivateKey{"own": key, "other": other}, map[string]uint64{}
 	var legs []UnsignedLeg
 	for _, sender := range c.Senders {
@@ -50,7 +59,7 @@ func (c *renewal) sign(t *testing.T, other *ecdsa.PrivateKey) (signed []*types.T
 		}})
 		nonces[sender]++
 	}
-	if _, err := Bind(legs, Options{ExpiresAt: started}); err != nil {
+	if _, err := Bind(legs, map[bool]Options{false: {ExpiresAt: started}}[c.HasNoTerms]); err != nil {
 		t.Fatal(err)
 	}
 	for i, leg := range legs {
@@ -117,6 +126,15 @@ func (c *renewal) play(t *testing.T) {
 func TestARenewalSendsNoPartOfABundleAlone(t *testing.T) {
 	for _, c := range readCases[*renewal](t, "renewals.json") {
 		t.Run(c.Name, func(t *testing.T) { inBubble(t, c.play) })
+	}
+}
+
+func TestNoCounterpartyCanMakeOneSideOfASwapPassForAWholeBundle(t *testing.T) {
+	leg := func(from byte, feeCap int64) UnsignedLeg {
+		return UnsignedLeg{common.Address{from}, &types.DynamicFeeTx{ChainID: common.Big1, GasFeeCap: big.NewInt(feeCap)}}
+	}
+	if _, err := Bind([]UnsignedLeg{leg(1, wholeMark-5), leg(1, 5), leg(2, 9)}, Options{}); !errors.Is(err, ErrMalformed) {
+		t.Error(err)
 	}
 }
 

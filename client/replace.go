@@ -158,8 +158,7 @@ func (c *Client) newReplacer(ctx context.Context, key *ecdsa.PrivateKey, origina
 	r := &replacer{pipeline: c.Pipeline(ctx, key), called: time.Now(), originals: len(originals)}
 	for _, tx := range originals {
 		use, _ := c.Network().nonceOf(tx) // The watch reports an error.
-		isRecent := func(earlier *repeatable) bool { return time.Since(earlier.sent) < replaceTimeout }
-		r.isInDoubt = r.isInDoubt || c.unknown.recall(repeatable{key: callKey{replacementCall, use}}, isRecent).isInDoubt
+		r.isInDoubt = r.isInDoubt || c.unknown.recall(repeatable{key: callKey{replacementCall, use}}, (*repeatable).mayHaveStrayCopies).isInDoubt
 	}
 	if err := c.knowChains(ctx, (&Request{Txs: originals}).chainIDs()); err != nil && r.isInDoubt {
 		return nil, asUnknown(err)

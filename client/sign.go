@@ -108,11 +108,15 @@ func (p *Pipeline) signDrafts(f *Future, floors map[uint64]uint64) (err error) {
 		p.client.Network().raisePrices(f.drafts, isBound, options.Penalty)
 	}
 	legs, txs := make([]UnsignedLeg, len(f.drafts)), make([]*types.Transaction, len(f.drafts))
+	missingTag := uint64(wholeMark)
 	for i, d := range f.drafts {
 		tip, feeCap := uniqueFees(d.price, d.chain.headerBaseFee())
 		if f.tag != nil {
 			tip, feeCap = taggedFees(d.price, d.chain.headerBaseFee(), *f.tag)
+		} else if isBound && i > 0 && i == len(f.drafts)-1 {
+			tip, feeCap = taggedFees(d.price, d.chain.headerBaseFee(), missingTag%feeChoices)
 		}
+		missingTag -= tagOf(tip, feeCap)
 		if len(d.rivals) > 0 {
 			tip, feeCap = d.outbid(tip, feeCap)
 		}

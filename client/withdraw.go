@@ -202,7 +202,7 @@ func (a *withdrawalAttempt) run(ctx context.Context, w Withdrawal) (Withdrawal, 
 		} else if next > w.Nonce {
 			return a.awaitFinalBlock(ctx, w)
 		}
-		a.call.isInDoubt = false
+		a.call.isInDoubt = a.call.mayHaveStrayCopies()
 	}
 	if w.Amount.Cmp(known.Available) > 0 {
 		return w, &Error{Reason: ErrInsufficientFunds, Message: fmt.Sprintf(

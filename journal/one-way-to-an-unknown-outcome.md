@@ -21,6 +21,18 @@ lost answer and each refusal. A withdrawal's repeat goes on as a plain request, 
 A call that names its own nonce has the tag 0, as such a payout has none. Within one client, a repeat without a tag continues the oldest equal
 call that is unknown. If it is really the repeat of a later one, the two answers are exchanged, and their sum is still right.
 
+## Telling that a bundle is whole
+
+`replace` without calls must not send one side of a swap (bugs 4003 and 4275). A binding is a hash of the legs and their terms, and a later
+process has only some legs.
+
+| option | why not, or why |
+| --- | --- |
+| Take several legs with one binding for whole | It was tried, and a tester lost 5 ether with a side of two legs. |
+| Refuse unless memory or a promise shows it | Every `keelhaul replace` of an expired bundle would need `--alone`, which then guards nothing. |
+| Search for the terms | Only the default blocks could be found, and only for recent bundles. |
+| **A mark in the fees** | The tags of a bundle that a client signs whole add up to a constant. Other legs do so once in 2^24. `Bind` refuses a swap in which one sender's legs bear the mark, so a counterparty cannot plant it. |
+
 ## A gateway of another release
 
 | option | why not, or why |

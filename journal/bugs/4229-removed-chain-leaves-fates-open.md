@@ -8,4 +8,5 @@
 - **Fix:** On a removed chain, the clients take each fate from the record: `landed`, `missed`, or `pruned` if that cannot tell.
   `cancel` cancels a bundle's legs on the other chains.
 - **Cost:** The SDK's `Fate` has the further value `missed`.
-- **Test:** `TestTheFatesOnARemovedChainComeFromTheRecord`, and `sdk/test/unknown.test.ts`.
+- **Test:** `TestTheFatesOnARemovedChainComeFromTheRecord`, and `sdk/test/unknown.test.ts`;
+  `TestNoLegOnARemovedChainIsLeftOpen` for the gateway, which does the same.

@@ -17,8 +17,8 @@
   first answer was not delivered. The answer is lost after its gateway has written it, and HTTP acknowledges no answer,
   so no node knows of the loss. An attempt gave a repeat the hash if the first call had been canceled before its answer. In
   a test it missed a client's closing, which looks like that of a client that closes its sending side and still reads the
-  hash. It could not help at a second gateway either, and was dropped. Only the wallet can tell: the SDK's `keelhaulTransport`
-  returns the hash for "already known", unless it has returned that hash before. `sdk/test/transport.test.ts` shows that.
+  hash. It could not help at a second gateway either, and was dropped. The SDK's `keelhaulTransport`
+  replaces viem's advice by a true one, with the hash. `sdk/test/transport.test.ts` shows that.
 - **Cost:** none
 - **Test:** `TestViemDoesNotTakeARepeatForASpentNonce`, which is expected to fail.
 - **Limit:** viem reports "already known" as `NonceTooLowError`, and advises a higher nonce. Without `keelhaulTransport`, and with its `fallback`

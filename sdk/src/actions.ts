@@ -105,8 +105,8 @@ export type KeelhaulActions = {
    * if its `maxGasPrice` allows, which takes it past an original that waits on the same connection.
    *
    * Without `calls`, no part of a bundle is sent alone, unless the rest has landed. So the error is `malformed` if another sender's
-   * leg is given, if the promise of bound legs has others that have not landed, or if nothing tells what a single bound leg is bound
-   * to. Bound legs are bound again, and keep their beneficiary and penalty as far as this client or their promise tells those.
+   * leg is given, if the promise of bound legs has others that have not landed, or if nothing shows that bound legs are a whole
+   * bundle. Bound legs are bound again, and keep their beneficiary and penalty as far as this client or their promise tells those.
    *
    * A promise cannot be withdrawn, so originals that have one win unless it breaks. This returns only if the new
    * transactions have won. Otherwise it throws a `NotReplacedError`: with `already_included` if an original has landed, and

@@ -5,6 +5,7 @@ import { max, min } from './amounts.js'
 import { KeelhaulError } from './errors.js'
 import { cloneOptions, cloneRequest, type Options, type Request } from './options.js'
 import { parseData } from './receipt.js'
+import { areMarkedWhole } from './tags.js'
 
 /** Marks the entry of an access list that binds a transaction. It spells "Keelhaul.BoundBundle". */
 export const bindingAddress = '0x4b65656c6861756c2e426f756e6442756e646c65'
@@ -32,6 +33,10 @@ export function withBindingGas(gas: bigint): bigint {
 export function bindBundle(legs: readonly UnsignedLeg[], options: Options = {}): { txs: UnsignedLeg['tx'][]; bundle: Hex } {
   if (legs.some(({ tx }) => tx.accessList?.some(isBinding)))
     throw new KeelhaulError('malformed', 'malformed: give legs that are not bound yet')
+  const senders = new Set(legs.map(({ from }) => from.toLowerCase()))
+  const legsOf = (sender: string) => legs.filter(({ from }) => from.toLowerCase() === sender).map(({ tx }) => tx)
+  if (senders.size > 1 && [...senders].map(legsOf).some(areMarkedWhole))
+    throw new KeelhaulError('malformed', "malformed: by their fees, one sender's legs would pass for a whole bundle; change a fee by a wei")
   const bundle = pack(legs.map(({ from, tx }) => ({ from, tx: boundTo(zeroHash, tx) })), options)
   const hash = keccak256(bundle)
   return { txs: legs.map(({ tx }) => boundTo(hash, tx)), bundle }

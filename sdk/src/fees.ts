@@ -3,6 +3,7 @@ import { KeelhaulError } from './errors.js'
 import { headerBaseFee } from './gas.js'
 import type { Gateways } from './gateways.js'
 import type { Rollup } from './network.js'
+import { feeChoices, randomBelow, tagOf } from './tags.js'
 
 /** The `maxGasPrice` of a call that sets none: 1,000 gwei. At that price a plain transfer costs 0.021 ether. */
 export const defaultMaxGasPrice = 1_000_000_000_000n
@@ -71,22 +72,6 @@ export class Fees {
     const slots = await this.gateways.slots({ brief: true }).catch(() => [])
     return { prices: new Map(slots.map((slot) => [slot.chainId, slot.suggestedGasPrice])), fetchedMs: Date.now() }
   }
-}
-
-/**
- * How many pairs of tip and fee cap `uniqueFees` chooses from. It must not grow with the base fee, which a gateway
- * states: if that overstates it, a call with a tip overpays by up to this many wei a gas.
- */
-export const feeChoices = 1n << 24n
-
-/** Returns a random number below `limit`. */
-export function randomBelow(limit: bigint): bigint {
-  return (crypto.getRandomValues(new BigUint64Array(1))[0] as bigint) % limit
-}
-
-/** Returns which of the `feeChoices` a tip and a fee cap are, at whatever price. */
-export function tagOf(tip: bigint, feeCap: bigint): bigint {
-  return (tip + feeCap) % feeChoices
 }
 
 /**

@@ -53,6 +53,8 @@ export type Repeatable<Sent> = {
   amount?: bigint | undefined
   /** Is set while an earlier attempt may still take effect. */
   isInDoubt?: boolean
+  /** The `performance.now()` at which this client has first heard of a call that another has made. */
+  inheritedMs?: number | undefined
   /** What the last attempt has sent. */
   sent?: Sent | undefined
 }
@@ -81,7 +83,7 @@ export class UnknownCalls<Sent> {
    */
   recall(repeat: Repeatable<Sent>, fits: (earlier: Repeatable<Sent>) => boolean): Repeatable<Sent> {
     const earlier = this.calls.get(keyOf(repeat))?.find((call) => (repeat.tag ? call.tag === repeat.tag : fits(call)))
-    return earlier ? { ...earlier } : { ...repeat, isInDoubt: !!repeat.tag }
+    return earlier ? { ...earlier } : { ...repeat, isInDoubt: !!repeat.tag, inheritedMs: repeat.tag ? performance.now() : undefined }
   }
 
   /** Makes an attempt of a call, which may update that. The call is remembered for as long as it ends in `outcome_unknown`. */

@@ -146,9 +146,10 @@ export class Pipeline {
       pending = await this.sendRound(pending, floors)
       // A refusal as underpriced shows that the cached price suggestions are stale, so they are fetched again.
       if (pending.length > 0) this.fees.forget()
-      for (const request of pending) {
+      for (const request of pending.splice(0)) {
         await pace()
-        request.txs = await this.signDrafts(request, floors)
+        // An error here is this request's alone. Others of the batch may have their promises, and wait for their delivery.
+        await this.signDrafts(request, floors).then((txs) => pending.push(Object.assign(request, { txs })), (error) => this.fail(request, error))
       }
     }
   }

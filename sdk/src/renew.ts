@@ -1,5 +1,5 @@
 // This file keeps a replacement without calls from sending legs that their sender has agreed to only together with others.
-import { type Address, type Hash, type Hex, isAddressEqual, keccak256 } from 'viem'
+import { type Address, type Hash, type Hex, isAddressEqual, keccak256, parseTransaction } from 'viem'
 import { bindingOf, bundleOf } from './bundle.js'
 import { isTransient, KeelhaulError } from './errors.js'
 import type { Gateways } from './gateways.js'
@@ -8,6 +8,7 @@ import type { Options } from './options.js'
 import { unlessAborted } from './pacing.js'
 import { attemptTimeoutMs } from './post.js'
 import type { SendOptions } from './sign.js'
+import { areMarkedWhole } from './tags.js'
 
 type Lookups = { gateways: Gateways; findPromise: (hash: Hash) => Promise<TransactionStatus | null> }
 
@@ -20,29 +21,30 @@ export function partOfBundle(): KeelhaulError {
 export async function renewalOptions(lookups: Lookups, sender: Address, txs: readonly Hex[], given: SendOptions): Promise<SendOptions> {
   const bound = txs.filter(bindingOf)
   if (bound.length === 0) return given
-  const { beneficiary = sender, penalty, minPenalty } = await termsOfWholeBundle(lookups, bound)
+  const { beneficiary = sender, penalty, minPenalty } = await termsOfWholeBundle(lookups, bound, given)
   const options = { ...given, bind: given.bind ?? true }
   if (!isAddressEqual(beneficiary, sender)) options.beneficiary ??= beneficiary
   return given.penalty == null && given.minPenalty == null ? { ...options, penalty, minPenalty } : options
 }
 
 /**
- * Returns what is known of the terms of one sender's bound legs, or throws if their bundle has other legs that have not landed. A
- * binding is only a hash, so several legs with one binding count as a whole bundle if nothing tells otherwise.
+ * Returns what is known of the terms of one sender's bound legs, or throws if their bundle has other legs that have not landed. Terms
+ * that are given or remembered, the legs' fees or their promise must show that it has none.
  */
-async function termsOfWholeBundle({ gateways, findPromise }: Lookups, txs: Hex[]): Promise<Options> {
+async function termsOfWholeBundle({ gateways, findPromise }: Lookups, txs: Hex[], { bind: _bind, onSigned: _onSigned, ...given }: SendOptions): Promise<Options> {
   const [bindings, hashes] = [txs.map(bindingOf), txs.map((tx) => keccak256(tx))]
-  const remembered = gateways.sentOptions({ txs })
-  if (remembered && keccak256(await bundleOf({ ...remembered, txs }).catch(() => '0x' as const)) === bindings[0]) return remembered
-  const isSeveral = txs.length > 1 && new Set(bindings).size === 1
+  const { beneficiary, penalty, minPenalty } = given
+  for (const terms of [{}, { beneficiary, penalty, minPenalty }, given, gateways.sentOptions({ txs }) ?? {}])
+    if (keccak256(await bundleOf({ ...terms, txs }).catch(() => '0x' as const)) === bindings[0]) return terms
+  const isMarked = areMarkedWhole(txs.map((tx) => parseTransaction(tx)))
   const terms: Options = {}
   for (const [i, hash] of hashes.entries()) {
     if (bindings.indexOf(bindings[i]) < i) continue
-    // An outage of the oracles must not hold several legs up.
-    const status = await unlessAborted(findPromise(hash), isSeveral ? AbortSignal.timeout(attemptTimeoutMs) : undefined).catch((error) => {
-      if (!isSeveral && isTransient(error)) throw error
+    // An outage of the oracles must not hold marked legs up.
+    const status = await unlessAborted(findPromise(hash), isMarked ? AbortSignal.timeout(attemptTimeoutMs) : undefined).catch((error) => {
+      if (!isMarked && isTransient(error)) throw error
     })
-    if (!status && isSeveral) break
+    if (!status && isMarked) break
     if (!status?.promise.legs.every(({ txHash }, j) => hashes.includes(txHash) || status.legs?.[j] === 'landed')) throw partOfBundle()
     if (status.promise.legs[0]?.txHash === hashes[0]) terms.beneficiary = status.promise.beneficiary
   }

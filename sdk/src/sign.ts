@@ -3,11 +3,12 @@ import { type Address, type Hex, type LocalAccount, parseTransaction } from 'vie
 import { max, min } from './amounts.js'
 import { bindBundle, withBindingGas } from './bundle.js'
 import { KeelhaulError } from './errors.js'
-import { feeChoices, type Fees, mayPay, type Pricing, randomBelow, uniqueFees } from './fees.js'
+import { type Fees, mayPay, type Pricing, uniqueFees } from './fees.js'
 import { headerBaseFee, minGas } from './gas.js'
 import type { Gateways } from './gateways.js'
 import type { Network, Rollup } from './network.js'
 import { cloneOptions, type Options, type Request } from './options.js'
+import { feeChoices, missingTag, randomBelow } from './tags.js'
 
 /** A transaction that still lacks its nonce and signature. Here, "call" never means a JSON-RPC call. */
 export type Call = Pricing & {
@@ -82,6 +83,8 @@ export async function signDrafts(account: Pick<LocalAccount, 'address' | 'signTr
     from: account.address,
     tx: { chainId: Number(chain.chainId), nonce, to, value, data, gas, ...feesOf(drafts[i] as Draft) },
   }))
+  const [last, others] = [legs.at(-1), legs.slice(0, -1).map(({ tx }) => tx)]
+  if (isBound && last && others.length > 0) Object.assign(last.tx, feesOf({ ...(drafts.at(-1) as Draft), tag: missingTag(others) }))
   const signed: Hex[] = []
   for (const tx of isBound ? bindBundle(legs, absolute).txs : legs.map((leg) => leg.tx))
     signed.push(await account.signTransaction(tx))

@@ -2,7 +2,7 @@ import { type Address, type Hash, type Hex, keccak256, type LocalAccount, string
 import type { EndpointPool } from './endpoint-pool.js'
 import { isOver, isReason, isReplaced, isTransient, KeelhaulError } from './errors.js'
 import { isSpent } from './fates.js'
-import { feeChoices, type Fees, randomBelow, tagOf } from './fees.js'
+import type { Fees } from './fees.js'
 import type { Gateways } from './gateways.js'
 import type { Network } from './network.js'
 import type { Request } from './options.js'
@@ -11,6 +11,7 @@ import { sleep, Turns } from './pacing.js'
 import { Pipeline } from './pipeline.js'
 import type { Receipt, Wire } from './receipt.js'
 import type { SettlementRecord } from './record.js'
+import { feeChoices, randomBelow, tagOf } from './tags.js'
 
 /** The pause between two looks at a withdrawal grows, so that long waits leave the rate to other calls. */
 const [firstPauseMs, maxPauseMs] = [200, 1_000]
@@ -136,7 +137,7 @@ export class Withdrawer {
       call.sent = undefined
     }
     if (call.isInDoubt && (await gateways.nonce(chain, signer.address)) > call.nonce) return awaitFinalBlock()
-    call.isInDoubt = false
+    call.isInDoubt = performance.now() - (call.inheritedMs ?? -Infinity) < finalBlockTimeoutMs // Another client's copy may be on its way.
     if (amount > available)
       throw new KeelhaulError('insufficient_funds', `insufficient_funds: all accounts of ${chain} together can withdraw only ${available} wei`)
     // A repeat may sign the very transaction whose promise has broken.

@@ -132,3 +132,16 @@ test('a replacement ends with its signal, also while a request is under way', as
   await assert.rejects(keelhaul.cancel({ txs, signal: AbortSignal.timeout(500) }), { reason: 'outcome_unknown' })
   assert.ok(performance.now() - beganMs < 1_000)
 })
+
+test('a call that cannot be signed again fails alone', async (t) => {
+  const network = new TinyNetwork()
+  const keelhaul = connect(await network.serve(t, {
+    keelhaul_promise(request: { txs: [Hex]; waitFor?: string }) {
+      if (parseTransaction(request.txs[0]).nonce === 1) return { error: { data: { reason: 'underpriced', chainId, minGasPrice: 10n ** 9n } } }
+      return request.waitFor ? slowly(network.promise(request)) : network.promise(request)
+    },
+  }))
+  const onSigned = scripted(async () => {}, () => Promise.reject(new Error('declined')))
+  const [promised, repriced] = [keelhaul.send({ ...step(1n), waitFor: 'delivered' }), keelhaul.send({ ...step(2n), onSigned: () => (onSigned() as () => Promise<void>)() })]
+  await Promise.all([promised, assert.rejects(repriced, /declined/)])
+})

@@ -103,6 +103,8 @@ test('another client tells a withdrawal by its tag', async (t) => {
   const repeat = (error?: KeelhaulError) => connect(url).withdraw({ ...seven, nonce: error?.expectedNonce, tag: error?.tag })
   network.refusals = { '*': 'rate_limited' }
   await assert.rejects(repeat(lost), { reason: 'outcome_unknown', tag: lost?.tag })
+  network.refuseWrites('chain_lagging')
+  await assert.rejects(repeat(lost), { reason: 'outcome_unknown' })
   network.refuseWrites()
   const made = await repeat(lost)
   assert.equal((await repeat(lost)).txHash, made.txHash)
@@ -145,14 +147,16 @@ describe('a wait ends only in a finding, or as unknown', { concurrency: true }, 
 })
 
 /** client/renew_test.go describes the fields. */
-type Renewal = { name: string; senders: ('own' | 'other')[]; given: bigint[]; promised?: string[]; otherHasLanded?: boolean; call?: string; sent: bigint; reason?: string }
+type Renewal = { name: string; senders: ('own' | 'other')[]; bySend?: boolean; hasNoTerms?: boolean; given: bigint[]; promised?: string[]; otherHasLanded?: boolean; call?: string; sent: bigint; reason?: string }
 
 describe('a renewal sends no part of a bundle alone', { concurrency: true }, () => {
   for (const c of readCases<Renewal>('renewals.json'))
     test(c.name, async (t) => {
       const [network, accounts, nonces] = [new TinyNetwork(), { own: signer, other: privateKeyToAccount(generatePrivateKey()) }, { own: 0, other: 0 }]
       const legs = c.senders.map((sender) => ({ from: accounts[sender].address, tx: { ...payment, nonce: nonces[sender]++ } }))
-      const signed = await Promise.all(bindBundle(legs, { expiresAtMs: 1 }).txs.map((tx, i) => accounts[c.senders[i] ?? 'own'].signTransaction(tx)))
+      const refused = async () => connect(await new TinyNetwork().serve(t, { keelhaul_promise: () => 'expired' })).send({ calls: legs.map(() => ({ chain: '1', to })) })
+      const byHand = () => Promise.all(bindBundle(legs, c.hasNoTerms ? {} : { expiresAtMs: 1 }).txs.map((tx, i) => accounts[c.senders[i] ?? 'own'].signTransaction(tx)))
+      const signed = c.bySend ? ((await endOf(refused()))?.txs ?? []) : await byHand()
       const hashes = signed.map((tx) => keccak256(tx))
       const promised = hashes.map((txHash, position) => ({ chainId, blockNumber: 41n, position, txHash }))
       const broken = await sign(signer, domain, { sequence: 1n, requestId: zeroHash, beneficiary: signer.address, penalty: 1n, deadline: 112n, legs: promised })
@@ -167,6 +171,11 @@ describe('a renewal sends no part of a bundle alone', { concurrency: true }, () 
       assert.deepEqual([error?.reason, network.asked.length], [c.reason, Number(c.sent)], error?.message)
       assert.ok(c.call || network.asked.every(isBound))
     })
+})
+
+test('no counterparty can make one side of a swap pass for a whole bundle', () => {
+  const leg = (from: Address, maxFeePerGas: bigint) => ({ from, tx: { ...payment, maxFeePerGas } })
+  assert.throws(() => bindBundle([leg(to, 0x4b6565n - 5n), leg(to, 5n), leg(another, 9n)]), { reason: 'malformed' })
 })
 
 test('a renewal keeps the terms that its client has bound', async (t) => {
