@@ -24,8 +24,12 @@ The append-only files have no checksums at all. Their items are checked against 
 
 ## When to give a database up
 
-A volume may be away for a moment, and a rebuilt engine lacks its old blocks. So the first failed read only restarts the engine. False data, or a second failure, sets
-the database aside. It is deleted once the new one has sealed a final block, since until then it may have the only state after a false block.
+A volume may be away for a moment, and a rebuilt engine lacks its old blocks. The first design restarted the engine at one failed read, and gave the database up at a
+second. That was wrong: the restart itself made the second within 100 ms, so two seconds of errors cost all old receipts (bug 4310). Now the read is repeated where it
+is: for 4 s while other tables can be read past the cache, and for 10 minutes while none can. False data, or a cut file, ends the database at once.
+
+The database is set aside until the new one has sealed a final block, since it may have the only state after a false block, and until the retention has passed the
+blocks that the new one lacks.
 
 ## What a seal checks
 

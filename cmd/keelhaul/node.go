@@ -64,7 +64,7 @@ func waive(n *node.Node, witnesses []string) error {
 
 // archiveFlag is the flag that makes an oracle, or a node of an EVM chain, keep its history.
 type archiveFlag struct {
-	Archive bool `help:"For an oracle: prune the record only beyond tuning.archive_mib and archive_for, if they are set. For a node of an EVM chain: prune no block or state. This lasts until you delete the file record-archive, or chain-archive, in the data directory."`
+	Archive bool `help:"For an oracle: prune the record only beyond tuning.archive_mib and archive_for, if they are set. For a node of an EVM chain: prune no block or state. An oracle's lasts until you delete record-archive in its data directory. A chain's lasts until you delete chain-archive there and in the engine's geth, and NAME.archive in the configuration."`
 }
 
 func (f archiveFlag) applyTo(n *node.Node) error {

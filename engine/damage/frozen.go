@@ -26,28 +26,34 @@ type frozenItem struct {
 // A frozenReader notes the items that it has read.
 type frozenReader struct {
 	ethdb.AncientReaderOp
-	stop  Stop
-	items []frozenItem
+	watcher *Watcher
+	items   []frozenItem
 }
 
-// checkFrozen stops at any error, other than those of an item that is not frozen, or is pruned. The library does not export them.
-func (stop Stop) checkFrozen(err error) {
-	if err != nil && err.Error() != "out of bounds" && err.Error() != "closed" {
-		stop(err)
+// unlessThawed returns nil for the error of an item that is not frozen, or is pruned. The library does not export those.
+func unlessThawed(err error) error {
+	if err != nil && (err.Error() == "out of bounds" || err.Error() == "closed") {
+		return nil
 	}
+	return err
 }
 
-func (r *frozenReader) Ancient(table string, number uint64) ([]byte, error) {
-	data, err := r.AncientReaderOp.Ancient(table, number)
-	if r.stop.checkFrozen(err); err == nil && data != nil {
+func (r *frozenReader) Ancient(table string, number uint64) (data []byte, err error) {
+	r.watcher.insist(func() error {
+		data, err = r.AncientReaderOp.Ancient(table, number)
+		return unlessThawed(err)
+	})
+	if err == nil && data != nil {
 		r.items = append(r.items, frozenItem{table, number, data})
 	}
 	return data, err
 }
 
-func (r *frozenReader) AncientRange(table string, first, count, maxBytes uint64) ([][]byte, error) {
-	list, err := r.AncientReaderOp.AncientRange(table, first, count, maxBytes)
-	r.stop.checkFrozen(err)
+func (r *frozenReader) AncientRange(table string, first, count, maxBytes uint64) (list [][]byte, err error) {
+	r.watcher.insist(func() error {
+		list, err = r.AncientReaderOp.AncientRange(table, first, count, maxBytes)
+		return unlessThawed(err)
+	})
 	for i, data := range list {
 		r.items = append(r.items, frozenItem{table, first + uint64(i), data})
 	}
@@ -56,15 +62,15 @@ func (r *frozenReader) AncientRange(table string, first, count, maxBytes uint64)
 
 // ReadAncients checks the items only after read has returned, since that holds a lock for which the seals wait.
 func (db *database) ReadAncients(read func(ethdb.AncientReaderOp) error) error {
-	defer db.stop.Catch()
-	reader := &frozenReader{stop: db.stop}
+	defer db.watcher.Catch()
+	reader := &frozenReader{watcher: db.watcher}
 	err := db.Database.ReadAncients(func(files ethdb.AncientReaderOp) error {
 		reader.AncientReaderOp = files
 		return read(reader)
 	})
 	for _, item := range reader.items {
 		if !db.isTrue(item) {
-			db.stop(fmt.Errorf("%w: the %s of the frozen block %d", ErrCorrupt, item.table, item.number))
+			db.watcher.Stop(fmt.Errorf("%w: the %s of the frozen block %d", ErrCorrupt, item.table, item.number))
 		}
 	}
 	return err
@@ -92,8 +98,7 @@ func (db *database) isTrue(item frozenItem) bool {
 		if table == item.table {
 			return item.data
 		}
-		data, err := db.Database.Ancient(table, item.number)
-		db.stop.checkFrozen(err)
+		data, _ := (&frozenReader{AncientReaderOp: db.Database, watcher: db.watcher}).Ancient(table, item.number) // It may be pruned.
 		return data
 	}
 	encodedHeader := read(rawdb.ChainFreezerHeaderTable)

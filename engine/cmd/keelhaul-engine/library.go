@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/fdlimit"
@@ -73,7 +74,8 @@ func (p *process) openLibrary(genesis *statecopy.Genesis, listen netip.AddrPort)
 	if err := damage.WatchCrashes(crashFile); err != nil {
 		p.stopAt(err)
 	}
-	damage.WatchFiles(stack.ResolvePath(filepath.Base(databaseDir)), p.stopAt)
+	watcher := &damage.Watcher{Dir: stack.ResolvePath(filepath.Base(databaseDir)), Note: p.note, Stop: p.stopAt}
+	watcher.WatchFiles()
 	c := ethconfig.Defaults
 	if c.Genesis, err = genesis.Prepare(databaseDir); err != nil {
 		return nil, errors.Join(err, stack.Close())
@@ -86,7 +88,7 @@ func (p *process) openLibrary(genesis *statecopy.Genesis, listen netip.AddrPort)
 	c.DatabaseCache, c.TrieCleanCache, c.TrieDirtyCache, c.SnapshotCache, c.DatabaseHandles = 512, 64, 0, 205, handles/2
 	c.Miner.GasCeil, c.EngineMaxReorgDepth, c.RPCEVMTimeout = evm.HeaderGasLimit, 0, engineapi.ReadTimeout
 	c.EthDiscoveryURLs, c.SnapDiscoveryURLs, c.TxPool.NoLocals = nil, nil, true
-	backend, err := p.startWatched(stack, &c)
+	backend, err := p.startWatched(stack, &c, watcher)
 	if err == nil {
 		err = genesis.MarkScheme(backend.ChainDb()) // Release 6 did not, and keelhaul leave may hand this database on.
 	}
@@ -101,18 +103,23 @@ func (p *process) openLibrary(genesis *statecopy.Genesis, listen netip.AddrPort)
 
 // startWatched is eth.New with a database that stops the engine at a failed read. The library opens the database itself, and calls
 // only one function of ours between that and its first read of a block: the constructor of a tracer.
-func (p *process) startWatched(stack *node.Node, c *ethconfig.Config) (*eth.Ethereum, error) {
+func (p *process) startWatched(stack *node.Node, c *ethconfig.Config, watcher *damage.Watcher) (*eth.Ethereum, error) {
 	var watched reflect.Value
 	c.VMTrace = "watch"
 	tracers.LiveDirectory.Register(c.VMTrace, func(json.RawMessage) (*tracing.Hooks, error) {
 		field := reflect.ValueOf(stack).Elem().FieldByName("databases")
 		watched = reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().MapKeys()[0]
 		db := watched.Elem().FieldByName("Database")
-		db.Set(reflect.ValueOf(damage.Watch(db.Interface().(ethdb.Database), p.stopAt)))
+		db.Set(reflect.ValueOf(watcher.Database(db.Interface().(ethdb.Database))))
 		return nil, nil
 	})
-	defer damage.Stop(p.stopAt).Catch()
+	defer watcher.Catch()
 	backend, err := eth.New(stack, c)
+	if failures := p.FailedStarts; watcher.MayPass(err, &failures) {
+		p.note(err)
+		time.Sleep(damage.RetryPause)
+		p.restart(handover{Damage: p.damage(), FailedStarts: failures})
+	}
 	if err != nil && !damage.IsOfHost(err) && !isForeignDatabase(err) {
 		p.stopAt(err)
 	}
@@ -162,13 +169,13 @@ func (l *library) serve(engine *execution.Engine, condition conditionService) er
 // A conditionService serves eth_kept and eth_condition.
 type conditionService struct {
 	pruner *pruning.Pruner
-	damage string
+	damage func() string
 }
 
 func (s conditionService) Kept() engineapi.Kept { return s.pruner.Kept() }
 
 func (s conditionService) Condition() engineapi.Condition {
-	return engineapi.Condition{Kept: s.Kept(), Damage: s.damage, HasAside: len(listAside()) > 0}
+	return engineapi.Condition{Kept: s.Kept(), Damage: s.damage(), HasAside: len(listAside()) > 0}
 }
 
 // withoutFreezerErrors drops the error that the library logs every minute if it cannot move a block into its append-only files,

@@ -94,12 +94,12 @@ func (p *process) run(ctx context.Context, dir string, listen netip.AddrPort) (e
 		return err
 	}
 	defer stopStates()
-	if err := l.serve(engine, conditionService{pruner, p.Damage}); err != nil {
+	if err := l.serve(engine, conditionService{pruner, p.damage}); err != nil {
 		return err
 	}
 	select {
 	case <-states.restored:
-		p.restart(handover{Damage: p.Damage, IsEmpty: l.eth.BlockChain().CurrentBlock().Number.Sign() == 0})
+		p.restart(handover{Damage: p.damage(), IsEmpty: l.eth.BlockChain().CurrentBlock().Number.Sign() == 0})
 	case <-ctx.Done():
 		l.stopServing()
 	}

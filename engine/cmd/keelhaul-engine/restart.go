@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/keelhaul/keelhaul/engine/damage"
@@ -21,8 +23,8 @@ const handoverVariable = "KEELHAUL_ENGINE_HANDOVER"
 type handover struct {
 	// Damage is the last failure of the disk since the engine was started from outside.
 	Damage string
-	// IsSuspect is set if a read of the present database has failed.
-	IsSuspect bool
+	// FailedStarts counts the attempts to open the database that have failed in a row.
+	FailedStarts damage.Failure
 	// IsDamaged is set if the database must be set aside, and IsEmpty if a restored one may simply take its place.
 	IsDamaged, IsEmpty bool
 }
@@ -31,6 +33,8 @@ type handover struct {
 type process struct {
 	handover
 	next chan handover
+	// noted is the last failure of a read that has been repeated, or nil.
+	noted atomic.Pointer[string]
 }
 
 // Only the first thread holds the signal that ends this process with its parent, so that one must replace the process.
@@ -64,13 +68,22 @@ func (p *process) restart(next handover) {
 	select {}
 }
 
-// stopAt is the damage.Stop of the engine. A volume may be away for a moment, and a new database lacks the old blocks. So the
-// database is given up only at its second failure, unless its data is false.
+// damage returns the last failure of the disk since the engine was started from outside, or nothing.
+func (p *process) damage() string { return *cmp.Or(p.noted.Load(), &p.Damage) }
+
+// note is damage.Watcher.Note.
+func (p *process) note(err error) {
+	if p.noted.Swap(new(fmt.Sprintf("%.500v", err))) == nil {
+		fmt.Fprintln(os.Stderr, "keelhaul-engine: a read of the database has failed:", err)
+	}
+}
+
+// stopAt is damage.Watcher.Stop.
 func (p *process) stopAt(err error) {
-	fmt.Fprintln(os.Stderr, "keelhaul-engine: a read of the database has failed:", err)
 	if damage.IsOfHost(err) {
+		fmt.Fprintln(os.Stderr, "keelhaul-engine: cannot read the database:", err)
 		os.Exit(1)
 	}
-	isDamaged := p.IsSuspect || damage.IsCorruption(err)
-	p.restart(handover{Damage: fmt.Sprintf("%.500v", err), IsSuspect: !isDamaged, IsDamaged: isDamaged})
+	fmt.Fprintln(os.Stderr, "keelhaul-engine: the database is damaged, and is set aside:", err)
+	p.restart(handover{Damage: fmt.Sprintf("%.500v", err), IsDamaged: true})
 }

@@ -49,11 +49,11 @@ func (e *Engine) tendDirectory(ctx context.Context) {
 		if e.Disk.IsArchive() && !e.Client.IsOfArchive() {
 			_ = disk.WriteFile(e.Client.archivePath(), func(io.Writer) error { return nil })
 		}
-		// An engine that has sealed a final block since needs no state from aside. An archive must also have all blocks again.
+		// An engine that has sealed a final block since needs no state from aside. The blocks that it lacks may be only there.
 		switch {
 		case !now.HasAside || !hasCaughtUp || rebuiltAt == 0:
 			rebuiltAt = e.nextBlock()
-		case final.Number > rebuiltAt && (now.Blocks == 0 || !e.Disk.IsArchive()):
+		case final.Number > rebuiltAt && now.Blocks <= e.retention().FirstBlock:
 			_ = e.Client.callStates(ctx, http.MethodDelete, "aside", nil, func(*bufio.Reader) error { return nil })
 		}
 	}

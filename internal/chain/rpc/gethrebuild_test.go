@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain/engine"
 	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
@@ -31,6 +33,8 @@ type fakeDisk struct {
 	first                  []*copies.StateFile
 	final                  blockstore.ID
 	isArchive, isRepairing bool
+	// firstKept is the first block of the retention.
+	firstKept atomic.Uint64
 }
 
 func (d *fakeDisk) State() *copies.StateFile                                 { return d.state }
@@ -39,8 +43,11 @@ func (*fakeDisk) KeepAsFirstState() error                                    { r
 func (d *fakeDisk) HasFetchedBlocks() bool                                   { return !d.isRepairing }
 func (d *fakeDisk) StateWanted() (blockstore.ID, bool)                       { return d.final, false }
 func (*fakeDisk) FetchState(context.Context, func(blockstore.ID) bool) error { return nil }
-func (*fakeDisk) Retention() engineapi.Retention                             { return engineapi.Retention{} }
 func (d *fakeDisk) IsArchive() bool                                          { return d.isArchive }
+
+func (d *fakeDisk) Retention() engineapi.Retention {
+	return engineapi.Retention{FirstBlock: d.firstKept.Load()}
+}
 
 func (r *gethReadsRig) idAt(number promise.BlockNumber) blockstore.ID {
 	return blockstore.ID{Number: number, Hash: r.HashAt(number)}
@@ -121,6 +128,28 @@ func TestADatabaseThatACopyReplacesIsSetAside(t *testing.T) {
 	r.keepOnlyFrom(4)
 	Want(t, "error", r.sealLastAgain(), nil)
 	Want(t, "the engine's condition", r.condition(), engineapi.Condition{Kept: engineapi.Kept{Blocks: 4, States: 4}, HasAside: true})
+}
+
+func TestADatabaseStaysAsideWhileItHasRetainedBlocks(t *testing.T) {
+	r := newRebuildCase(t, false)
+	r.startEngine(r.stale)
+	r.keepOnlyFrom(4)
+	Want(t, "error", r.sealLastAgain(), nil)
+	r.disk.final = r.idAt(6)
+	r.engine.Follow(&engine.Outlook{Blocks: []engine.Order{{Header: protocol.Header{Number: 5}}}}) // The rebuild was before the final block.
+	var running sync.WaitGroup
+	running.Go(func() { r.engine.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	r.disk.firstKept.Store(3)
+	time.Sleep(2 * time.Second)
+	Want(t, "whether the database with block 3 is kept", r.hasAside(), true)
+	r.disk.firstKept.Store(4)
+	eventually(t, "it is deleted", func() error {
+		if r.hasAside() {
+			return errors.New("it is there")
+		}
+		return nil
+	})
 }
 
 func TestAnArchiveStartsFromItsFirstStateAndNotFromTheLatest(t *testing.T) {
