@@ -81,7 +81,7 @@ var polls = strings.Fields(`eth_getTransactionByHash eth_getTransactionReceipt e
 var routes = []string{
 	"GET /healthz", "GET /readyz", "GET /status", "GET /metrics", "GET /seen", "GET /inheritance",
 	"GET /genesis.json", "GET /chains.json", "GET /record/v1", "GET /record/v1/stored", "GET /record/v1/roots",
-	"GET /record/opinion",
+	"GET /record/opinion", "GET /chain/{chain}/genesis.json",
 	"GET /blocks/v1", "GET /state/v1", "GET /chain/{chain}/blocks/v1", "GET /chain/{chain}/state/v1",
 	"GET /dashboard", "GET /dashboard/", "GET /dashboard/overview", "POST /dashboard/rpc", "GET /dashboard/controls",
 	"POST /dashboard/controls/swap/{chain}", "POST /dashboard/controls/kill", "POST /dashboard/controls/lag/{chain}",

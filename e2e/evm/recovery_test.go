@@ -3,6 +3,8 @@ package evm
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,6 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+	"github.com/keelhaul/keelhaul/internal/testing/gethtest"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -76,6 +79,29 @@ func (n *tally) wantReceipt(url string, leg promise.Leg) {
 	})
 }
 
+// checkPublicGenesis has stock geth make the chain's block 0 from what a gateway gives anyone.
+func (n *tally) checkPublicGenesis() {
+	t, url, dir := n.t, n.Gateway(0)+"/chain/"+n.chain, n.t.TempDir()
+	var text []byte
+	var first struct{ Hash common.Hash }
+	harness.Eventually(t, "the chain gives its genesis", func() error {
+		response, err := http.Get(url + "/genesis.json")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if text, err = io.ReadAll(response.Body); err == nil && response.StatusCode != http.StatusOK {
+			err = errors.New(string(text))
+		}
+		return errors.Join(err, jsonrpc.Call(t.Context(), url, &first, "eth_getBlockByNumber", "0x0", false))
+	})
+	must(t, os.WriteFile(filepath.Join(dir, "genesis.json"), text, 0o600))
+	output, err := harness.Command(t, gethtest.Program(t, gethtest.Stock), "--datadir", dir, "--log.format", "json", "init", filepath.Join(dir, "genesis.json")).CombinedOutput()
+	if err != nil || !strings.Contains(string(output), first.Hash.Hex()) {
+		t.Errorf("block 0 is %s, and geth says:\n%s", first.Hash, output)
+	}
+}
+
 // TestRecoveriesKeepAllOfAJoinedChain makes a successor from a backup that is older than the chain's first block, and then another
 // from whole disks.
 // Guarantees: G35, G56.
@@ -93,6 +119,7 @@ func TestRecoveriesKeepAllOfAJoinedChain(t *testing.T) {
 	n.resume()
 	first := n.send(n.contract, nil, func() {})
 	n.calls++
+	n.checkPublicGenesis()
 	n.awaitCopyAfter(first.BlockNumber)
 	n.count(func() {})
 

@@ -62,6 +62,7 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 	rpc.Register(n.Mux, rpc.Source{
 		Rules: p.rules, CurrentRules: n.Net.Current, Chain: p.Chain, OnLoop: n.PublicCall, Published: p.published.Load,
 		History: store.History, CheckpointPath: store.CheckpointPath(), Engine: p.engine, AskTwin: p.twinAsker(),
+		ImportDir: n.Net.ImportDir(n.ChainName()),
 	})
 	serving, stopServing := context.WithCancel(context.Background())
 	store.OfferTransfers(serving)

@@ -49,7 +49,7 @@ func (g *gateway) serveDownloads(mux *http.ServeMux) {
 			relay.serve(w, r, network.CurrentTopology().Names(config.Settlement), path)
 		})
 	}
-	for _, path := range []string{api.BlocksPath, api.StatePath} {
+	for _, path := range []string{api.BlocksPath, api.StatePath, api.GenesisPath} {
 		mux.HandleFunc("GET /chain/{chain}"+path, func(w http.ResponseWriter, r *http.Request) {
 			switch chain := g.chainOfPath(w, r); {
 			case chain < 0:

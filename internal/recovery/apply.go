@@ -157,10 +157,15 @@ func (p *Plan) stageConfig(in *installation, isInPlace bool) (err error) {
 		}
 	}
 	for chain, dir := range p.record.imports {
-		for _, name := range []string{copies.CheckpointFile, copies.StateFileName} {
-			if dir != old.ImportDir(chain) {
-				sources[filepath.Join(new(config.Network).ImportDir(chain), name)] = filepath.Join(dir, name)
-			}
+		if dir == old.ImportDir(chain) {
+			continue
+		}
+		paths, err := disk.ListOn(in.fsys, dir, "")
+		if err != nil {
+			return err
+		}
+		for _, path := range paths {
+			sources[filepath.Join(new(config.Network).ImportDir(chain), filepath.Base(path))] = path
 		}
 	}
 	files := map[string][]byte{}

@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
@@ -47,13 +48,17 @@ func NewImport(dump *evm.Dump) *Import {
 	return i
 }
 
-// Write durably writes a checkpoint and a copy of the state, as of block 0, once the chain is in the record.
+// Write durably writes a checkpoint, a copy of the state and a genesis for stock geth, all of block 0, once the chain is in the record.
 func (i *Import) Write(dir string, g *genesis.Genesis, chain int) error {
 	if err := errors.Join(disk.MakeDir(disk.OS, filepath.Dir(dir)), disk.MakeDir(disk.OS, dir)); err != nil {
 		return err
 	}
 	writeCopy := func(w io.Writer) error { return i.dump.WriteCopy(w, evm.GenesisHeader(g, chain)) }
 	if err := disk.WriteFile(filepath.Join(dir, copies.StateFileName), writeCopy); err != nil {
+		return err
+	}
+	writeGenesis := func(w io.Writer) error { return i.dump.WriteGenesis(w, g, chain) }
+	if err := disk.WriteFile(filepath.Join(dir, engineapi.GenesisFile), writeGenesis); err != nil {
 		return err
 	}
 	return disk.WriteFile(filepath.Join(dir, copies.CheckpointFile), machine.StateWith(g, chain, i.table).Checkpoint(0).Write)

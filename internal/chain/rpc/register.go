@@ -24,12 +24,13 @@ type Source struct {
 
 	History        *history.History
 	CheckpointPath string
+	ImportDir      string       // as in config.Network
 	Engine         *geth.Engine // nil on a simulated chain
 	// AskTwin returns what the chain's other node has last said, or nil, and whether there is one.
 	AskTwin func(context.Context) (_ *Twin, hasTwin bool)
 }
 
-// Register serves a chain's JSON-RPC, its final blocks and its checkpoint.
+// Register serves a chain's JSON-RPC, its final blocks, its checkpoint and its genesis.
 func Register(mux *http.ServeMux, s Source) {
 	a := &api{
 		rules: s.Rules, currentRules: s.CurrentRules, chain: s.Chain, onLoop: s.OnLoop, published: s.Published,
@@ -46,4 +47,5 @@ func Register(mux *http.ServeMux, s Source) {
 	d := &publicData{history: s.History, checkpointPath: s.CheckpointPath, published: s.Published}
 	mux.HandleFunc("GET "+apitypes.BlocksPath, d.admitting(d.serveBlocks))
 	mux.HandleFunc("GET "+apitypes.StatePath, d.admitting(d.serveState))
+	mux.HandleFunc("GET "+apitypes.GenesisPath, d.admitting(genesisServer(&s)))
 }

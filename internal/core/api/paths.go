@@ -13,7 +13,7 @@ const (
 	// RootsPath gives the roots of blocks, also of pruned ones, with which an archive bridges its gaps.
 	RootsPath = RecordPath + "/roots"
 
-	// A gateway serves these below /chain/NAME, and passes them on to the chain's node.
+	// A gateway serves these, and an EVM chain's own GenesisPath, below /chain/NAME, and passes them on to the chain's node.
 	BlocksPath = "/blocks/v1"
 	StatePath  = "/state/v1"
 )

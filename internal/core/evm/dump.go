@@ -1,6 +1,7 @@
 package evm
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
@@ -30,8 +31,9 @@ type Dump struct {
 
 type dumpedAccount struct {
 	types.StateAccount
-	code  []byte
-	slots []trieEntry // in order
+	code    []byte
+	slots   []trieEntry                 // in order
+	storage map[common.Hash]common.Hash // the same, by their keys
 }
 
 // dumpLine is a line that `geth dump` prints. The first has only a root.
@@ -103,6 +105,9 @@ func timeInBeaconRoots(key, value common.Hash) uint64 {
 
 func newDumpedAccount(nonce uint64, balance *uint256.Int, code []byte, storage map[common.Hash]common.Hash) *dumpedAccount {
 	a := &dumpedAccount{code: code, slots: slotEntries(storage)}
+	if len(storage) > 0 {
+		a.storage = storage
+	}
 	a.StateAccount = types.StateAccount{Nonce: nonce, Balance: balance.Clone(), Root: trieRoot(a.slots), CodeHash: crypto.Keccak256(code)}
 	return a
 }
@@ -181,6 +186,24 @@ func (d *Dump) Accounts(visit func(address common.Address, nonce uint64, balance
 			visit(address, a.Nonce, a.Balance, len(a.code) > 0)
 		}
 	}
+}
+
+// WriteGenesis writes GenesisFile with all accounts, for a chain that has brought this state. It holds one account's text at a time.
+func (d *Dump) WriteGenesis(to io.Writer, g *genesis.Genesis, chain int) error {
+	fields := genesisFields(g, chain)
+	delete(fields, "alloc")
+	delete(fields, "stateRoot")
+	others, _ := json.Marshal(fields) // No value can fail to encode.
+	out, separator := bufio.NewWriter(to), ""
+	fmt.Fprintf(out, `%s,"alloc":{`, others[:len(others)-1])
+	for _, address := range slices.SortedFunc(maps.Keys(d.accounts), common.Address.Cmp) {
+		a := d.accounts[address]
+		account, _ := json.Marshal(types.Account{Nonce: a.Nonce, Balance: a.Balance.ToBig(), Code: a.code, Storage: a.storage})
+		fmt.Fprintf(out, "%s\n\"%x\":%s", separator, address, account)
+		separator = ","
+	}
+	fmt.Fprintln(out, "}}")
+	return out.Flush() // It reports any earlier failure.
 }
 
 // WriteCopy writes the state as a copy after a block 0 with its root.

@@ -121,6 +121,11 @@ func firstAccounts(g *genesis.Genesis, chain int) types.GenesisAlloc {
 // GenesisFile returns the genesis.json from which an execution client derives GenesisHeader. The chain stays on the
 // fork Osaka, since the sequencers must know what makes a transaction valid.
 func GenesisFile(g *genesis.Genesis, chain int) []byte {
+	file, _ := json.MarshalIndent(genesisFields(g, chain), "", "  ") // No value can fail to encode.
+	return append(file, '\n')
+}
+
+func genesisFields(g *genesis.Genesis, chain int) map[string]any {
 	config := map[string]any{
 		"chainId":      g.Chains[chain].ChainID,
 		"blobSchedule": map[string]any{"cancun": params.DefaultCancunBlobConfig, "prague": params.DefaultPragueBlobConfig},
@@ -141,8 +146,7 @@ func GenesisFile(g *genesis.Genesis, chain int) []byte {
 	if g.Chains[chain].HasBroughtState() {
 		fields["stateRoot"] = h.Root
 	}
-	file, _ := json.MarshalIndent(fields, "", "  ") // No value can fail to encode.
-	return append(file, '\n')
+	return fields
 }
 
 // encode returns the RLP of a value that cannot fail to encode.
