@@ -2,17 +2,21 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
+	"github.com/keelhaul/keelhaul/internal/chain/salvage"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/inventory"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // An engine without its directory starts from the latest copy of the state, and never gets the receipts and logs before that. An EVM
@@ -22,6 +26,9 @@ import (
 type engineDir struct {
 	path, node string
 	genesis    []byte
+	// reach is the last block of the node's directory beside it, if hasNode. That tells how old the two are.
+	reach   promise.BlockNumber
+	hasNode bool
 }
 
 // listEngine reports whether dir is an engine's, and notes it if so.
@@ -34,13 +41,15 @@ func (s *Survey) listEngine(dir string) (bool, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	s.engines = append(s.engines, engineDir{dir, node, genesis})
+	if hasDatabase, _ := exists(s.FS, filepath.Join(dir, "geth", "chaindata")); hasDatabase {
+		s.engines = append(s.engines, engineDir{path: dir, node: node, genesis: genesis})
+	}
 	s.note(dir, "engine of %s", node)
 	return true, err
 }
 
 // keepEngines chooses the directory of each of a successor's engines, and notes the history that may be lost.
-func (p *Plan) keepEngines() {
+func (p *Plan) keepEngines() error {
 	p.engines = map[string]string{}
 	for chain, c := range p.rules().Running {
 		if !c.IsEVM() {
@@ -48,10 +57,17 @@ func (p *Plan) keepEngines() {
 		}
 		genesis, isKept := evm.GenesisFile(p.rules(), chain), false
 		for _, node := range p.next.Of(config.ChainRole) {
-			isOwn := func(e engineDir) bool { return e.node == node.Name && bytes.Equal(e.genesis, genesis) }
-			if i := slices.IndexFunc(p.record.engines, isOwn); i >= 0 {
-				p.engines[node.Name], isKept = p.record.engines[i].path, true
-				p.term("gives %s a copy of the engine in %s", node.Name, p.record.engines[i].path)
+			isOther := func(e engineDir) bool { return e.node != node.Name || !bytes.Equal(e.genesis, genesis) }
+			dirs := slices.DeleteFunc(slices.Clone(p.record.engines), isOther)
+			for i := range dirs {
+				dirs[i].date(p.record.chains[c.Name])
+			}
+			dir, err := newestEngine(dirs, p.chains[chain].FirstUnpruned(), p.lastFinal(chain).Number)
+			if err != nil {
+				return err
+			} else if dir != "" {
+				p.engines[node.Name], isKept = dir, true
+				p.term("gives %s a copy of the engine in %s", node.Name, dir)
 			}
 		}
 		first, goesBack := p.chains[chain].EngineStart(), p.chains[chain].Head().Number < p.lastFinal(chain).Number
@@ -63,6 +79,34 @@ func (p *Plan) keepEngines() {
 			p.loss("the blocks, receipts and logs of %s before block %d, if its engines cannot go back as far as the chain does", c.Name, first)
 		}
 	}
+	return nil
+}
+
+// date sets reach, if one of a chain's disks lies beside the engine's.
+func (e *engineDir) date(disks []*salvage.StoppedDisk) {
+	for _, d := range disks {
+		if d.Dir()+geth.DirSuffix == e.path {
+			e.reach, e.hasNode = d.Last(), true
+		}
+	}
+}
+
+// newestEngine returns the newest copy of one engine's directory, or "" if none reaches the first block that the chain still has. An
+// older one would take the place of the present one, and then start from a copy of the state.
+func newestEngine(dirs []engineDir, first, final promise.BlockNumber) (string, error) {
+	dirs = slices.DeleteFunc(dirs, func(e engineDir) bool { return e.hasNode && e.reach+1 < first })
+	if len(dirs) == 0 {
+		return "", nil
+	}
+	newest := slices.MaxFunc(dirs, func(a, b engineDir) int { return cmp.Compare(a.reach, b.reach) })
+	if isCurrent := newest.hasNode && newest.reach >= final; !isCurrent && len(dirs) > 1 && slices.ContainsFunc(dirs, func(e engineDir) bool { return !e.hasNode }) {
+		var paths []string
+		for _, e := range dirs {
+			paths = append(paths, e.path)
+		}
+		return "", fmt.Errorf("nothing tells which of %s is the newest engine; leave out the others with --without", strings.Join(paths, ", "))
+	}
+	return newest.path, nil
 }
 
 // writeEngines copies the engines' directories into a successor's directory of data directories.

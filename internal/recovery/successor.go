@@ -40,7 +40,9 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 		}
 		remains.Chains = append(remains.Chains, history)
 	}
-	p.keepEngines()
+	if err := p.keepEngines(); err != nil {
+		return err
+	}
 	p.keepChainOrders()
 	inheritance, err := state.Bequeath(remains)
 	if err == nil {

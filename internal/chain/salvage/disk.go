@@ -91,6 +91,9 @@ func (d *StoppedDisk) KeepInherited(g *genesis.Genesis, chain int, end genesis.E
 	}
 }
 
+// Dir returns the disk's directory.
+func (d *StoppedDisk) Dir() string { return d.dir }
+
 // IsOwn reports whether the disk is the chain's, and neither a copy nor a predecessor's.
 func (d *StoppedDisk) IsOwn() bool { return d.log != nil && d.limit == noLimit }
 

@@ -388,9 +388,9 @@ func salvageOptions(fsys disk.FS, retainBytes int64) disk.Options {
 	return options
 }
 
-// firstUnpruned returns the first block to keep. An old copy may have blocks before a gap that every later disk has pruned, and a
+// FirstUnpruned returns the first block to keep. An old copy may have blocks before a gap that every later disk has pruned, and a
 // node that had those would call that gap lost. An archive's blocks always stay.
-func (r *Remains) firstUnpruned() promise.BlockNumber {
+func (r *Remains) FirstUnpruned() promise.BlockNumber {
 	head := r.Head().Number
 	firstOf := func(d *StoppedDisk) promise.BlockNumber { return max(1, d.blocks.Oldest()) }
 	var highestFirst promise.BlockNumber
@@ -418,7 +418,7 @@ func (r *Remains) Write(fsys disk.FS, dir string, retainBytes int64) error {
 		return err
 	}
 	blocks := blockstore.New(r.Genesis, filepath.Join(dir, copies.BlocksDir), salvageOptions(fsys, retainBytes))
-	if err := errors.Join(r.walk(r.firstUnpruned(), blocks.Add), r.writeIndex(fsys, dir, blocks), blocks.Sync(), blocks.Close(), r.writeEngineState(fsys, dir)); err != nil {
+	if err := errors.Join(r.walk(r.FirstUnpruned(), blocks.Add), r.writeIndex(fsys, dir, blocks), blocks.Sync(), blocks.Close(), r.writeEngineState(fsys, dir)); err != nil {
 		return err
 	}
 	if r.state.LastFinal() == 0 && r.Genesis.Chains[r.Chain].HasBroughtState() { // Its nodes take that from the configuration.
