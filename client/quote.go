@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/core/penalty"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -58,12 +60,13 @@ func (c *Client) Quote(ctx context.Context, options Options, calls ...Call) (*Qu
 			GasPrice          hexutil.Big
 			GasPriceWithValue *hexutil.Big
 			RefusesValue      bool
+			OwnEther, Surety  bool
 		}
 		MaxPenalty hexutil.Big
 	}
 	m := method{name: "keelhaul_quote", ifUnanswered: ErrUnavailable, isUrgent: true, limits: []limit{requestLimit}}
-	ask := func(penalty *big.Int) error {
-		return c.gateways.call(ctx, m, &in, map[string]any{"legs": legs, "penalty": (*hexutil.Big)(penalty)})
+	ask := func(wanted *big.Int) error {
+		return c.gateways.call(ctx, m, &in, map[string]any{"legs": legs, "penalty": (*hexutil.Big)(wanted)})
 	}
 	var token *big.Int // The least penalty raises no price, and is on sale whenever any is.
 	if options.Penalty != nil {
@@ -75,7 +78,9 @@ func (c *Client) Quote(ctx context.Context, options Options, calls ...Call) (*Qu
 	if len(in.Legs) != len(calls) {
 		return nil, fmt.Errorf("%w: the gateway has quoted other legs", ErrUnavailable)
 	}
+	paid := make([]penalty.PaidLeg, len(drafts))
 	for i, leg := range in.Legs {
+		paid[i] = penalty.PaidLeg{ChainID: drafts[i].chain.ChainID, HasOwnEther: leg.OwnEther, HasSurety: leg.Surety}
 		lowest := &leg.GasPrice
 		if value := calls[i].Value; value != nil && value.Sign() > 0 {
 			if chain := drafts[i].chain; leg.RefusesValue {
@@ -89,7 +94,7 @@ func (c *Client) Quote(ctx context.Context, options Options, calls ...Call) (*Qu
 		}
 		quote.Legs[i].BlockNumber, quote.Legs[i].GasPrice = promise.BlockNumber(leg.BlockNumber), drafts[i].price
 	}
-	bought := c.Network().buyPenalty(drafts, &options)
+	bought := c.Network().buyPenalty(drafts, paid, &options)
 	quote.MaxPenalty = cloneAmount(in.MaxPenalty.ToInt())
 	quote.Penalty = lesser(bought, quote.MaxPenalty)
 	switch least := options.leastPenalty(); {
@@ -118,18 +123,23 @@ func (d *draft) offer(lowest *big.Int) error {
 	return nil
 }
 
-// buyPenalty raises the drafts' prices as a Pipeline does, and returns the penalty that the request then asks for.
-func (n *Network) buyPenalty(drafts []draft, o *Options) *big.Int {
+// buyPenalty raises the drafts' prices as a Pipeline does, and as far as the book asks on a chain beside which some fees do not
+// count. It returns the penalty that the request then asks for. paid describes the drafts, and gets their fees.
+func (n *Network) buyPenalty(drafts []draft, paid []penalty.PaidLeg, o *Options) *big.Int {
 	areBound := o.binds(len(drafts))
 	if o.Penalty != nil {
 		n.raisePrices(drafts, areBound, o.Penalty)
 	}
-	bought := new(big.Int)
-	for _, d := range drafts {
-		weight := n.penaltyPerWei(&d, areBound)
-		bought.Add(bought, weight.Mul(weight, d.price))
+	for i, d := range drafts {
+		if o.Penalty != nil && paid[i].IsBetOn(paid) {
+			onItsChain := slices.DeleteFunc(slices.Clone(drafts), func(other draft) bool { return other.chain.ChainID != d.chain.ChainID })
+			n.raisePrices(onItsChain, areBound, o.Penalty)
+		}
 	}
-	return lesser(lesser(bought, n.MaxPenalty), cmp.Or(o.Penalty, bought))
+	for i, d := range drafts {
+		paid[i].Fee = penalty.Fee(d.paidGas(areBound), amountOf(d.price))
+	}
+	return new(n.rates().Full(penalty.CountedFees(paid), &penalty.Terms{Cap: amountOf(o.Penalty)})).ToBig()
 }
 
 func lesser(a, b *big.Int) *big.Int {

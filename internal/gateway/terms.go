@@ -63,6 +63,9 @@ func describeQuote(r *protocol.Request, quote *protocol.Quote) map[string]any {
 		legs = append(legs, map[string]any{
 			"chainId": hexutil.Uint64(r.Drafts[i].ChainID), "blockNumber": hexutil.Uint64(leg.Block), "gasPrice": leg.GasPrice.Hex(),
 		})
+		if leg.HasOwnEther || leg.HasSurety {
+			legs[i]["ownEther"], legs[i]["surety"] = leg.HasOwnEther, leg.HasSurety
+		}
 		if leg.RefusesValue {
 			legs[i]["refusesValue"] = true
 		} else if leg.GasPrice.LtUint64(leg.AccountPrice) {

@@ -115,7 +115,7 @@ func (m *Member) Receive(now time.Time, from string, message any) {
 		if want.Progress != nil {
 			m.lastLegs[from] = lastLeg{want.Progress.LastLeg, now}
 		}
-		if hasStatus := m.log.Leading() && m.ready; !hasStatus && want.ViaFollowers && slices.Contains(m.sequencers, from) {
+		if hasStatus := m.log.Leading() && m.ready; !hasStatus && slices.Contains(m.sequencers, from) {
 			m.net.Send(from, &protocol.NoStatus{AskedMs: want.SentMs})
 		}
 	}

@@ -9,6 +9,5 @@
   release 6 and the rule for splits hold each receipt to it. So the legs on the chain with the surety must pay for that floor, and get
   `underpriced` otherwise, after which both clients sign again. No change of the record could cure it: if the joined chain's surety repaid
   first, a chain that misses on purpose would collect from that.
-- **Cost:** Such a bundle pays about twice the base fee on the other chain. The clients' own quotes raise all legs evenly for a named
-  penalty, so such a request is signed a second time. `keelhaul_quote` has the right prices.
+- **Cost:** Such a bundle pays about twice the base fee on the other chain, and is signed a second time. The fix caused [bug 4262](4262-quotes-count-own-ether.md).
 - **Test:** `TestAChainsOwnEtherBuysNothingThatAnotherChainsSuretyRepays`. It replaces a test of the record, which sees no fees.

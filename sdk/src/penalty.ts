@@ -19,3 +19,17 @@ export function penaltyRange(
   }
   return { least: max(minPenalty, min(full(baseFees), rates.largePenalty ?? rates.maxPenalty)), most: full(fees) }
 }
+
+/** What a quote says of a leg's chain, if some fee of its bundle does not count. */
+export type PaidLeg = { chainId: bigint; ownEther?: boolean | undefined; surety?: boolean | undefined }
+
+const discounts = (bearer: PaidLeg, other: PaidLeg) => Boolean(bearer.surety && other.ownEther && other.chainId !== bearer.chainId)
+
+/** Reports whether the surety of a leg's chain could repay what another chain's own ether has bought. */
+export const isBetOn = (leg: PaidLeg, bundle: PaidLeg[]) => bundle.some((other) => discounts(leg, other))
+
+/** Sums the legs' amounts as their fees count. For a chain with a surety, another chain's own ether counts for nothing. */
+export function counted(bundle: PaidLeg[], amounts: bigint[]): bigint {
+  const sumFor = (bearer: PaidLeg) => bundle.reduce((sum, leg, i) => (discounts(bearer, leg) ? sum : sum + (amounts[i] ?? 0n)), 0n)
+  return bundle.map(sumFor).reduce(min)
+}

@@ -7,6 +7,7 @@ import { offer } from './fees.js'
 import type { Gateways } from './gateways.js'
 import { cloneCalls } from './pipeline.js'
 import { parseQuantity, type Wire } from './receipt.js'
+import { counted, isBetOn, type PaidLeg } from './penalty.js'
 import { type Call, cloneSendOptions, type Draft, draftCalls, penaltyPerWei, raisePrices, type SendOptions } from './sign.js'
 
 /** Says on what terms a request would have been admitted when it was given. It reserves nothing. */
@@ -21,7 +22,7 @@ export type Quote = {
 
 /** The result of `keelhaul_quote`, which does not know whether a leg has value. */
 type WireQuote = Omit<Wire<Quote>, 'legs'> & {
-  legs: { blockNumber: string; gasPrice: string; gasPriceWithValue?: string; refusesValue?: boolean }[]
+  legs: ({ blockNumber: string; gasPrice: string; gasPriceWithValue?: string; refusesValue?: boolean } & Omit<PaidLeg, 'chainId'>)[]
 }
 
 /** Copies the parameters of a quote, and returns the function that asks for it. */
@@ -38,6 +39,7 @@ export function prepareQuote(pool: EndpointPool, gateways: Gateways, given: Send
     })
     const accept = (quote: WireQuote) => ({
       refused: drafts.find(({ call }, i) => call.value && quote.legs[i]?.refusesValue),
+      paid: legs.map(({ chainId }, i) => ({ chainId, ownEther: quote.legs[i]?.ownEther, surety: quote.legs[i]?.surety })),
       legs: legs.map(({ chainId, gas }, i) => {
         const { blockNumber, gasPrice, gasPriceWithValue } = quote.legs[i] ?? {}
         const lowest = calls[i]?.value ? (gasPriceWithValue ?? gasPrice) : gasPrice
@@ -48,15 +50,19 @@ export function prepareQuote(pool: EndpointPool, gateways: Gateways, given: Send
     })
     const ask = (penalty?: bigint) => pool.call({ name: 'keelhaul_quote', urgent: true }, accept, { legs, penalty })
     // The least penalty raises no price, and is on sale whenever any is.
-    const { refused, ...quote } = await ask(options.penalty && 1n)
+    const { refused, paid, ...quote } = await ask(options.penalty && 1n)
     if (refused) {
       const message = `account_limit: ${refused.chain.name} has no room for the new address ${refused.call.to}`
       throw Object.assign(new KeelhaulError('account_limit', message), { chainId: refused.chain.chainId })
     }
     quote.legs.forEach((leg, i) => setPrice(drafts[i] as Draft, leg.gasPrice))
-    if (options.penalty) raisePrices({ network, drafts, isBound }, options.penalty)
+    if (options.penalty) {
+      raisePrices({ network, drafts, isBound }, options.penalty)
+      for (const { chainId } of paid.filter((leg) => isBetOn(leg, paid)))
+        raisePrices({ network, drafts: drafts.filter(({ chain }) => chain.chainId === chainId), isBound }, options.penalty)
+    }
     quote.legs.forEach((leg, i) => (leg.gasPrice = (drafts[i] as Draft).price))
-    const fees = drafts.reduce((sum, draft) => sum + penaltyPerWei(network, draft, isBound) * draft.price, 0n)
+    const fees = counted(paid, drafts.map((draft) => penaltyPerWei(network, draft, isBound) * draft.price))
     const bought = min(min(fees, network.maxPenalty), options.penalty ?? fees)
     const least = options.minPenalty ?? options.penalty ?? 0n
     if (least > network.maxPenalty)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/holiman/uint256"
@@ -34,5 +35,13 @@ func TestNoFeeOverflows(t *testing.T) {
 	rates, half := Rates{Multiple: 2, Max: uint256.Int{1000}}, uint256.Int{3: 1 << 63}
 	if bought := rates.Bought(Fee(2, half)); bought != rates.Max || rates.Bought(half) != rates.Max {
 		t.Errorf("the highest fee buys %s wei", &bought)
+	}
+}
+
+// Guarantees: G52.
+func TestAJoinedChainBearsItsOwnMissInAnOutageBeforeAnotherDoes(t *testing.T) {
+	kept, dropped := JudgedLeg{HasOwnEther: true}, JudgedLeg{HasOwnEther: true, IsMissed: true, IsExcused: true}
+	if bearers := Bearers([]JudgedLeg{kept, dropped}); !slices.Equal(bearers, []int{1, 0}) {
+		t.Errorf("the bearers are the legs %v", bearers)
 	}
 }

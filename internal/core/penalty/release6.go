@@ -19,8 +19,8 @@ func (r *Rates) OfSplitBeforeRelease7(fee uint256.Int, t *Terms) uint256.Int {
 	return Least(cmp.Or(t.Cap, Most(t.Min, r.Bought(fee))), r.Max)
 }
 
-// BearersBeforeRelease7 is what the record took for Bearers. A chain with its own ether also bears a promise that was kept.
+// BearersBeforeRelease7 is what the record took for Bearers. The chains with their own ether follow the order of the legs, which the
+// buyer chooses, and also bear a promise that was kept.
 func BearersBeforeRelease7(legs []JudgedLeg) []int {
-	excusedMiss := JudgedLeg{IsMissed: true, IsExcused: true}
-	return Bearers(append(slices.Clip(legs), excusedMiss))
+	return slices.Concat(where(legs, isToBlame), where(legs, func(leg JudgedLeg) bool { return leg.HasOwnEther }))
 }

@@ -18,21 +18,28 @@ type JudgedLeg struct {
 
 // Bearers returns the indexes of the legs whose chains' sureties repay a promise's penalty. Each repays what those before it
 // could not, and the operator bears the rest. A kept promise has none. Ether that a chain has brought may have cost nothing,
-// so that chain's surety is a bearer whoever is to blame.
-func Bearers(legs []JudgedLeg) (bearers []int) {
-	isBroken := false
+// so that chain's surety is a bearer whoever is to blame, and before any whose leg was kept.
+func Bearers(legs []JudgedLeg) []int {
+	if !slices.ContainsFunc(legs, func(leg JudgedLeg) bool { return leg.IsMissed }) {
+		return nil
+	}
+	return slices.Concat(
+		where(legs, isToBlame),
+		where(legs, func(leg JudgedLeg) bool { return leg.HasOwnEther && leg.IsMissed }),
+		where(legs, func(leg JudgedLeg) bool { return leg.HasOwnEther && !leg.IsMissed }),
+	)
+}
+
+func isToBlame(leg JudgedLeg) bool { return leg.IsMissed && !leg.IsExcused }
+
+// where returns the indexes of the legs that meet a condition.
+func where(legs []JudgedLeg, meets func(JudgedLeg) bool) (indexes []int) {
 	for i, leg := range legs {
-		isBroken = isBroken || leg.IsMissed
-		if leg.IsMissed && !leg.IsExcused {
-			bearers = append(bearers, i)
+		if meets(leg) {
+			indexes = append(indexes, i)
 		}
 	}
-	for i, leg := range legs {
-		if isBroken && leg.HasOwnEther {
-			bearers = append(bearers, i)
-		}
-	}
-	return bearers
+	return indexes
 }
 
 // A PaidLeg is what decides whether a leg's fee buys a penalty that a surety may have to repay.

@@ -114,7 +114,7 @@ type WantSettlementStatus struct {
 	KeepsPages bool `pb:"301"`
 }
 
-// NoStatus answers a sequencer's WantSettlementStatus with ViaFollowers, at a member that has no status to give. It lets the
+// NoStatus answers a sequencer's WantSettlementStatus, at a member that has no status to give. It lets the
 // sequencer tell a failover of settlement from a cut.
 type NoStatus struct {
 	AskedMs uint64 `pb:"1"` // the SentMs of the question

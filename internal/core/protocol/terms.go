@@ -28,6 +28,9 @@ type QuotedLeg struct {
 	// RefusesValue says instead that no price is enough.
 	AccountPrice uint64 `pb:"236"`
 	RefusesValue bool   `pb:"237"`
+	// HasOwnEther and HasSurety are those of penalty.PaidLeg. Both are false unless some fee of the bundle does not count.
+	HasOwnEther bool `pb:"410"`
+	HasSurety   bool `pb:"411"`
 }
 
 // Payee returns the beneficiary of the request's promise.

@@ -61,7 +61,11 @@ func (b *Book) discountOwnEther(r *protocol.Request) {
 		return
 	}
 	floor, p := b.floorOf(r), &b.plan.promise
-	b.priceBets(r.Txs, legs, floor)
+	if p.Penalty == r.Penalty { // The fees were meant to buy just that, so the client learns what it costs.
+		b.priceBets(r.Txs, legs, p.Penalty)
+	} else {
+		b.priceBets(r.Txs, legs, floor)
+	}
 	for i := range legs {
 		legs[i].Fee = r.Txs[i].Fee(b.chains[b.plan.legs[i].chain].Chain)
 	}

@@ -42,4 +42,6 @@ func TestAChainsOwnEtherBuysNothingThatAnotherChainsSuretyRepays(t *testing.T) {
 	large := bet(4, 5*baseFee)
 	large.Penalty.SetUint64(10 * 21_000 * 100 * gwei)
 	r.refused(refusal.Underpriced, large)
+	large.MinPenalty.SetUint64(1)
+	r.refused(refusal.Underpriced, large)
 }

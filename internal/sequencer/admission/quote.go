@@ -54,6 +54,7 @@ func (b *Book) answerQuote(e *Entry, r *protocol.Request) Decision {
 		fees, gas = penalty.Sum(fees, fee), gas+draft.Txs[i].PaidGas(c.Chain)
 		if betLegs != nil {
 			betLegs[i].Fee = fee
+			quote.Legs[i].HasOwnEther, quote.Legs[i].HasSurety = betLegs[i].HasOwnEther, betLegs[i].HasSurety
 		}
 	}
 	rates := &b.limits.rates
@@ -61,9 +62,6 @@ func (b *Book) answerQuote(e *Entry, r *protocol.Request) Decision {
 		fees = penalty.CountedFees(betLegs)
 	}
 	bought := rates.Bought(fees)
-	if betLegs != nil && r.Penalty.IsZero() { // A client would count all fees.
-		quote.MaxPenalty = least(quote.MaxPenalty, bought)
-	}
 	if r.Penalty.Gt(b.genesis.MaxPenalty) {
 		return Decision{Refusal: refusal.PenaltyTooLow}
 	}

@@ -105,7 +105,8 @@ func (w *WindowChooser) chooseWindow(
 	case finalityLag > w.settlement.HalfGrace():
 		return window, 0, cmp.Or(status.StalledBy, protocol.FinalityIsLate)
 	}
-	mayBeExcused := w.settlement.Status().Chains[chain].Surety != nil && !g.Chains[chain].HasBroughtState()
+	bearsItsOwnMisses := g.Chains[chain].HasBroughtState() && w.book.Rules() >= admission.Rules12 // See penalty.Bearers.
+	mayBeExcused := w.settlement.Status().Chains[chain].Surety != nil && !bearsItsOwnMisses
 	if mayBeExcused && w.settlement.MayBeInOutage(now) {
 		return window, 0, protocol.SettlementInOutage
 	}

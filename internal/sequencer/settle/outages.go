@@ -5,48 +5,76 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/penalty"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 )
 
 const (
-	// longestLateBlock is how late the news of a settlement block may be before the sequencers suspect a cut. It is less than a
-	// block usually takes, so they do so about when the record could first show that cut to anybody.
+	// longestSilence is how long most members may be silent before the sequencers suspect a cut. It is three of their questions.
+	longestSilence = 3 * timing.SlowHeartbeatInterval
+	// longestRoundTrip is how old a question may be whose answer still shows that a member is within reach.
+	longestRoundTrip = time.Second
+	// newsDelay is how long after a settlement block a sequencer may learn of it, if it reaches the members itself.
+	newsDelay = 2 * timing.SlowHeartbeatInterval
+	// longestLateBlock is how late the news of a block may be at a sequencer that gets it only through another.
 	longestLateBlock = 750 * time.Millisecond
-	// answerLife is for how long an answer shows that a member is within reach. It outlasts protocol.RelayAfter and a round trip.
-	answerLife = time.Second
 )
+
+// contact is when a sequencer has last been answered by settlement's leader, and by each of the other members.
+type contact struct {
+	leaderAt time.Time
+	memberAt map[string]time.Time
+}
 
 // HandleNoStatus notes that a member is within reach.
 func (v *View) HandleNoStatus(now time.Time, member string, m *protocol.NoStatus) {
-	if askedAt := m.AskedAt(now); askedAt.After(v.noStatusAt[member]) {
-		v.noStatusAt[member] = askedAt
+	if now.Sub(m.AskedAt(now)) <= longestRoundTrip {
+		v.contact.memberAt[member] = now
 	}
 }
 
-// reachesSettlement reports whether settlement's leader answers, or most members do. One of those would relay any leader's
-// messages. So if no block comes, settlement makes none, as in its failover, and no outage of the sequencers begins.
-func (v *View) reachesSettlement(now time.Time) bool {
-	members, reached := v.members, 0
+// reachedAt returns when settlement's leader last answered, or most members did. One of those would relay any leader's
+// messages. So if no block comes meanwhile, settlement makes none, as in its failover, and no outage of the sequencers begins.
+func (v *View) reachedAt() time.Time {
+	members := v.members
 	if v.status.Members != nil {
 		members = v.status.Members.Voters
 	}
+	latest := v.contact.leaderAt
 	for _, member := range members {
-		if now.Sub(v.noStatusAt[member]) <= answerLife {
-			reached++
+		at, since := v.contact.memberAt[member], 0
+		for _, other := range members {
+			if !v.contact.memberAt[other].Before(at) {
+				since++
+			}
+		}
+		if 2*since > len(members) && at.After(latest) {
+			latest = at
 		}
 	}
-	return now.Sub(v.directStatusAt) <= answerLife || 2*reached > len(members)
+	return latest
+}
+
+// mayBeCut reports whether settlement is out of reach, and may have made a block that shows this to anybody.
+func (v *View) mayBeCut(now time.Time) bool {
+	nextBlockAt := v.statusAt.Add(time.Duration(v.network.Genesis.SettlementBlockMs) * time.Millisecond)
+	if now.Before(nextBlockAt.Add(-newsDelay)) {
+		return false
+	}
+	reachedAt := v.reachedAt()
+	if isRelayed := v.heightSeenAt.Sub(reachedAt) > longestSilence; isRelayed && now.Before(nextBlockAt.Add(longestLateBlock)) {
+		return false // Another sequencer has reached settlement since (G20).
+	}
+	return now.Sub(reachedAt) > longestSilence
 }
 
 // MayBeInOutage reports whether the record may excuse a leg that is promised now, as one that the sequencers were not there to
 // deliver. Whoever runs its chain could see that coming, buy penalties, and drop the legs at the escrow's cost (G52).
 func (v *View) MayBeInOutage(now time.Time) bool {
-	g := v.network.Genesis
-	isLate := now.Sub(v.statusAt) > time.Duration(g.SettlementBlockMs)*time.Millisecond+longestLateBlock
-	if isLate && !v.reachesSettlement(now) {
+	if v.mayBeCut(now) {
 		return true
 	}
 	if v.status.Unheard == 0 {
 		return v.status.Height < v.silentUntil
 	}
-	return v.status.Unheard >= penalty.LongestSilence(g)
+	return v.status.Unheard >= penalty.LongestSilence(v.network.Genesis)
 }

@@ -49,8 +49,7 @@ type View struct {
 	// silentUntil stands in for the status' Unheard, which a member of release 6 leaves out. It is the first block that is
 	// sure to have heard the sequencers since their last long silence.
 	silentUntil uint64
-	// noStatusAt has, by member, when this replica asked the last question that got a protocol.NoStatus.
-	noStatusAt map[string]time.Time
+	contact     contact
 
 	rollback  rollbackCheck
 	questions protocol.ProofQuestions
@@ -66,7 +65,7 @@ func NewView(
 ) *View {
 	return &View{
 		replica: replica, book: book, eras: eras, network: network, inherited: inherited, sender: sender,
-		peers: peers, warn: warn, members: network.CurrentTopology().Names(config.Settlement), noStatusAt: map[string]time.Time{},
+		peers: peers, warn: warn, members: network.CurrentTopology().Names(config.Settlement), contact: contact{memberAt: map[string]time.Time{}},
 	}
 }
 
@@ -114,6 +113,9 @@ func (v *View) Ask(now time.Time, request *protocol.EraRequest) {
 // HandleStatus handles an answer that came from settlement's leader itself.
 func (v *View) HandleStatus(now time.Time, status *protocol.SettlementStatus) {
 	v.ShareStatus(now, status)
+	if now.Sub(status.AskedAt(now)) <= longestRoundTrip {
+		v.contact.leaderAt = now
+	}
 	if v.status == status {
 		v.directStatusAt = status.AskedAt(now)
 	}

@@ -101,6 +101,8 @@ type request struct {
 	sent   moment
 	// wasCalledBroken is set if a wallet was told that its promise has broken.
 	wasCalledBroken bool
+	// isNeverDelivered is set once a gateway has said that the promise has broken in part, and to ask without waitFor.
+	isNeverDelivered bool
 	// hasExpired is set by the one refusal that speaks of all attempts.
 	hasExpired bool
 	// datedBy is an earlier request, whose promised block this one names as its min, or nil.
@@ -125,7 +127,7 @@ func (r *request) mayBeAdmitted() bool {
 }
 
 // awaitsDelivery chooses the half of the requests that wait for the delivery of their legs, except at a wallet's endpoint.
-func (r *request) awaitsDelivery() bool { return r.id[0]%2 == 0 }
+func (r *request) awaitsDelivery() bool { return r.id[0]%2 == 0 && !r.isNeverDelivered }
 
 func (r *request) hasLimits() bool { return r.limits.Blocks != nil || r.limits.ExpiresAtMs != 0 }
 

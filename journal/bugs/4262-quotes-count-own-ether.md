@@ -1,0 +1,11 @@
+# 4262. Both clients quote wrongly for a bundle of a joined chain and a chain with a surety
+
+- **State:** fixed
+- **Found by:** an independent check
+- **How it showed:** A quote of 0.04 ether got 0.0219, one of 0.3 got `underpriced`, and one with a tip said `exposure_limit` for what was
+  on sale.
+- **Cause:** After the fix of bug 3124, the clients still counted all fees, and the book lowered a quote's `maxPenalty` to make up for that.
+- **Fix:** `keelhaul_quote` says which legs have own ether and a surety, and both clients count and raise prices as the book does. A request
+  whose fees were to buy its `penalty` gets `underpriced`, and not less, so a client signs it again.
+- **Cost:** A client of release 6 quotes too high a penalty for such a bundle. That refusal's text still speaks of demand.
+- **Test:** `TestAQuoteCountsNoOwnEtherBesideAnotherChainsSurety` and `TestAChainsOwnEtherBuysNothingThatAnotherChainsSuretyRepays`.
