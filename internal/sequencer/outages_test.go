@@ -72,3 +72,15 @@ func TestAFailoverOfSettlementClosesNoChain(t *testing.T) {
 		}
 	}
 }
+
+// Guarantees: G30.
+func TestAReplicaThatCatchesUpTakesThatForNoOutage(t *testing.T) {
+	c := newCluster(t)
+	follower := c.follower()
+	status := *follower.settlement.Status()
+	status.Height, status.AskedMs = status.Height+9, uint64(c.now.UnixMilli())
+	follower.Receive(c.now, "settlement", &status)
+	if follower.window(0); follower.settlement.MayBeInOutage(c.now) {
+		t.Error("a follower whose book is behind would close the chains with a surety once it leads")
+	}
+}

@@ -87,9 +87,7 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 		a.withdraw() // step 6
 	}
 	if s.Transit != nil {
-		if !a.isBeforeRelease7() {
-			s.Transit.PassOnSureties(s.genesis)
-		}
+		a.passOnSureties()
 		s.Transit.EndWaits(s.genesis, s.Height)
 		s.Transit.EndBlock(s.genesis, s.Ledger, s.ConservesEther())
 	}

@@ -3,6 +3,8 @@ package rules
 import (
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -65,6 +67,31 @@ func (s *State) checkSetOperator(tx *record.OperatorTx) error {
 func (a *blockApplier) setOperator(tx *record.OperatorTx) {
 	noticeMs := max(changeNoticeMs, protocol.NoticeMs(a.genesis))
 	a.SetRules(a.genesis.SetOperator(genesis.OperatorChange{Address: tx.Signer, FeesFromMs: int64(a.block.TimeMs + noticeMs)}))
+}
+
+// passOnSureties gives the present operator the sureties that an earlier one has paid for the chains that have just left, since
+// that key may be stolen. What a key has paid after its replacement stays its own.
+func (a *blockApplier) passOnSureties() {
+	for chain, c := range a.Transit.Chains {
+		rules := &a.genesis.Chains[chain]
+		isReturned := rules.HasLeft() && c.Surety.IsPledged() && !c.Surety.Amount.IsZero()
+		if isReturned && !a.isBeforeRelease7() && a.operatorAtLastPledge(rules.Name) == c.Surety.Guarantor {
+			c.Surety.Guarantor = a.genesis.CurrentOperator()
+		}
+	}
+}
+
+// operatorAtLastPledge returns who was the operator at the last deposit to a chain's surety.
+func (s *State) operatorAtLastPledge(chain string) (then common.Address) {
+	operator := s.genesis.Operator
+	for i := range s.OperatorTxs {
+		if tx := &s.OperatorTxs[i]; tx.Kind == record.SetOperator {
+			operator = tx.Signer
+		} else if tx.Kind == record.DepositSurety && tx.Chain.Name == chain {
+			then = operator
+		}
+	}
+	return then
 }
 
 // namesStolenSigner reports whether a RetireSigner says that its key is stolen.

@@ -116,3 +116,21 @@ func TestTheSuretyOfAReplacedOperatorGoesToTheNewOne(t *testing.T) {
 		t.Errorf("the old key has got %s wei, and the new one %s", &old, &next)
 	}
 }
+
+// Guarantees: G51.
+func TestASuretyThatAFormerOperatorPaysStaysItsOwn(t *testing.T) {
+	g, ofFerrow := rulestest.SmallGame(t), &record.ChainTerms{Name: "ferrow"}
+	g.EndBlock(ordered(g, record.OperatorTx{Kind: record.SetOperator, Signer: rulestest.Bob}, rulestest.OperatorKey, rulestest.BobKey))
+	next, transfer := rulestest.UnlistedKey, g.TransferOf(rulestest.Quay, 0, 300)
+	g.EndBlock(ordered(g, record.OperatorTx{Kind: record.SetOperator, Signer: rulestest.AddressOf(next)}, rulestest.BobKey, next))
+	pledge := record.OperatorTx{Kind: record.DepositSurety, Chain: ofFerrow, Funding: transfer}
+	pledge.Amount.SetUint64(300)
+	g.EndBlock(ordered(g, pledge, next, nil))
+	g.SealTransfer(rulestest.Quay, transfer)
+	g.EndBlock()
+	g.EndBlock(ordered(g, record.OperatorTx{Kind: record.RemoveChain, Chain: ofFerrow}, next, nil))
+	g.Body.Actions = append(g.Body.Actions, record.Complete(g.Height))
+	if g.EndBlock(); new(g.Ledger.Balance(rulestest.Bob)).Uint64() != 300 {
+		t.Error("the payer has not got its surety back")
+	}
+}

@@ -86,16 +86,6 @@ func (c *Chain) Owe(rest uint256.Int) {
 	}
 }
 
-// PassOnSureties gives the present operator the sureties that its former keys have paid for the chains that have just left.
-// Those keys may be stolen.
-func (t *Transit) PassOnSureties(g *genesis.Genesis) {
-	for chain, c := range t.Chains {
-		if g.Chains[chain].HasLeft() && c.Surety.IsPledged() && g.EverOperated(c.Surety.Guarantor) && !c.Surety.Amount.IsZero() {
-			c.Surety.Guarantor = g.CurrentOperator()
-		}
-	}
-}
-
 // release ends the deposits and the surety of a chain that has left.
 func (c *Chain) release(l *ledger.Ledger) {
 	c.Awaited = nil

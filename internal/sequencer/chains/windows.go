@@ -78,6 +78,9 @@ func (w *WindowChooser) chooseWindow(
 	if !w.settlement.Knows(chain) {
 		return admission.BlockWindow{}, 0, protocol.UnknownToSettlement
 	}
+	if w.bookIsComplete {
+		w.settlement.NoteSilence()
+	}
 	if !status.Known {
 		return w.windowWithoutStatus(now, chain), 0, protocol.NeverHeard
 	}

@@ -67,6 +67,14 @@ func (v *View) mayBeCut(now time.Time) bool {
 	return now.Sub(reachedAt) > longestSilence
 }
 
+// NoteSilence is for a leader whose book has all that was ever decided, before it writes the status into the log. Any other
+// replica's book may only be catching up.
+func (v *View) NoteSilence() {
+	if v.status.Height >= v.book.Height()+penalty.LongestSilence(v.network.Genesis) {
+		v.silentUntil = v.status.Height + 2 // The next block may end before the log has this status.
+	}
+}
+
 // MayBeInOutage reports whether the record may excuse a leg that is promised now, as one that the sequencers were not there to
 // deliver. Whoever runs its chain could see that coming, buy penalties, and drop the legs at the escrow's cost (G52).
 func (v *View) MayBeInOutage(now time.Time) bool {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core/penalty"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
@@ -158,9 +157,6 @@ func (v *View) KeepStatus(now time.Time, status *protocol.SettlementStatus, aske
 		v.statusAt, hasNews = at, true
 	}
 	v.status, v.rollback = status, rollbackCheck{}
-	if status.Height >= v.book.Height()+penalty.LongestSilence(g) {
-		v.silentUntil = status.Height + 2 // The next block may end before the log has this status.
-	}
 	v.replica.RaiseWatermark(uint64(max(status.Accepted, status.Recorded)))
 	if !v.awaitsStatement() {
 		v.awaited = awaitedStatement{sequence: v.book.LastStatement(), since: status.Height}
