@@ -98,6 +98,9 @@ func (w *world) replaceOperator() {
 	old, fresh := w.operator(), addressPattern.FindString(w.order("key", "operator"))
 	w.order("admin", "set-operator", fresh)
 	w.money.operators = append(w.money.operators, common.HexToAddress(fresh))
+	if w.money.guarantor == old { // No chain has left yet, so the surety will return to the new key.
+		w.money.guarantor = w.operator()
+	}
 	w.judge.counts["changes of the operator"]++
 	member := anyOf(w.of(config.Settlement)...)
 	var c struct{ OperatorNonce, KeyChanges hexutil.Uint64 }
