@@ -98,7 +98,7 @@ func (w *world) replaceOperator() {
 	old, fresh := w.operator(), addressPattern.FindString(w.order("key", "operator"))
 	w.order("admin", "set-operator", fresh)
 	w.money.operators = append(w.money.operators, common.HexToAddress(fresh))
-	if w.money.guarantor == old { // No chain has left yet, so the surety will return to the new key.
+	if w.money.guarantor == old && w.money.guaranteed.chainID() != w.leavingID { // The surety will return to the new key.
 		w.money.guarantor = w.operator()
 	}
 	w.judge.counts["changes of the operator"]++
