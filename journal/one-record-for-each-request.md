@@ -16,12 +16,11 @@ only follow the new names of two fields.
 | --- | --- |
 | Refuse it with a true reason whenever it would have to wait. | It stays a second way. Kept only until `finish-upgrade`. |
 | The gateway waits, and asks the book again and again. | Look-ups would say null of a request that may yet be admitted, and nothing could outbid it. Not built. |
-| The book keeps its place until the next trial arrives. | A waiter's bytes are its entry in the log, so it would need a new state in checkpoints. Not built. |
-| **It waits in the book, which then refuses it as `contended`, and the gateway tries it again.** | Chosen. The book gains four lines, and no state. |
+| It waits in the book, which then refuses it as `contended`. Its sender's later requests stay at the gateway until the next attempt. | Built first, since the book gained no state. But for up to 8.5 s no look-up saw those requests, and nothing could cancel them (bug 4279). |
+| **The same, but the book keeps its place for the next attempt, and the later requests wait there too.** | Chosen. |
 
-Its sender's later requests stay at the gateway meanwhile, or they would be judged in the moment between the two attempts. They get
-its deadline. One that outbids it, or has an earlier nonce, passes, as it would in the book. One that outbids a request which is
-itself in that line does not: it stays behind, and gets `nonce_too_low`.
+We had guessed that keeping the place needs the new attempt's bytes in checkpoints. It does not: the old waiter only holds the line, and the
+new attempt is admitted as any new request is. That also deleted the gateway's own rules for who may pass a waiting request.
 
 The review wanted one line for trials and restarts. They stay two, one behind the other, which keeps the order by itself. A line
 for trials must be a connection's own, or a stranger could hold a sender up with a copy of its transaction. A restart holds all

@@ -51,7 +51,7 @@ func TestAReceiptComesAsDeliveredOnlyIfItsChainsHaveTheLegs(t *testing.T) {
 			if c.verdict != "" {
 				s.serve("oracle-1", jsonrpc.Methods{"keelhaul_getVerdict": answering(map[string]string{"status": c.verdict})})
 			}
-			s.startLeader("sequencer-1", &fakeLeader{epoch: 1, clockAhead: time.Minute}) // So block 1 is long due.
+			s.startLeader("sequencer-1", &fakeLeader{epoch: 1, block: inPlace, clockAhead: time.Minute}) // So that is long due.
 			legs := quoted(txtest.Transfer(ferrow, 0)) + "," + quoted(txtest.Transfer(quay, 0))
 			answer := s.post("/", "keelhaul_promise", fmt.Sprintf(`[{"txs":[%s],"waitFor":"delivered"}]`, legs))
 			if c.want == nil && answer.Error != nil ||

@@ -20,7 +20,7 @@ func TestAGatewayThatStopsAnswersTheCallsThatItHasStarted(t *testing.T) {
 		t.Skip("it waits for over ten seconds")
 	}
 	s := newTestNetwork(t)
-	s.startLeader("sequencer-1", &fakeLeader{epoch: 1})
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, block: 1}) // The call waits for that block.
 	var hasLanded atomic.Bool
 	polled := make(chan struct{}, 1)
 	s.serve("ferrow", jsonrpc.Methods{"eth_getTransactionReceipt": func(context.Context, jsonrpc.Params) (any, error) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"encoding/json"
@@ -149,7 +150,7 @@ func (s *testNetwork) startLeader(name string, l *fakeLeader) (stop func()) {
 // A fakeLeader stands in for the leading sequencer. It tracks the nonces of one sender.
 type fakeLeader struct {
 	epoch promise.Epoch
-	// block is how far after block 1 the promised blocks are.
+	// block is the one that it promises. By default that is never due, however slowly a test runs.
 	block promise.BlockNumber
 	// unanswered, if set, receives a signal for each frame, and the leader then answers no frame.
 	unanswered chan struct{}
@@ -233,7 +234,7 @@ func (l *fakeLeader) decide(r *protocol.Request, a *protocol.Answer) protocol.Ou
 					Number: next}
 			}
 			l.nonces[tx.ChainID]++
-			p.Legs = append(p.Legs, promise.Leg{ChainID: tx.ChainID, BlockNumber: 1 + l.block,
+			p.Legs = append(p.Legs, promise.Leg{ChainID: tx.ChainID, BlockNumber: cmp.Or(l.block, 1<<20),
 				Position: promise.Position(tx.Nonce), TxHash: tx.Hash})
 		}
 		p.Deadline = genesis.GraceBlocks
@@ -287,7 +288,7 @@ func TestPromisesQueriesAndMetrics(t *testing.T) {
 	if status, _ := s.get("/readyz"); status == http.StatusOK || must(c.Slots(ctx))[0].Accepting {
 		t.Error("ready or accepting with no leader")
 	}
-	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, block: 8}) // A block that is due would need its chain's word.
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, block: 9}) // The client takes no block that is far ahead.
 	slot := must(c.Slots(ctx))[3]
 	isFromLeader := slot.ChainID == quay && slot.OpenBlock == 9 && slot.GasLeft == 1000 && slot.Accepting
 	if status, _ := s.get("/readyz"); status != http.StatusOK || !isFromLeader {

@@ -21,7 +21,7 @@ import (
 
 func TestAWalletGetsOneSuccessForOnePayment(t *testing.T) {
 	s := newTestNetwork(t)
-	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, block: 1 << 20})
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1})
 	s.serve("ferrow", jsonrpc.Methods{
 		"eth_blockNumber": func(context.Context, jsonrpc.Params) (any, error) { return "0x0", nil },
 	})

@@ -8,10 +8,10 @@
 //
 // # Invariants
 //
-//   - The requests of one connection that share a sender and a chain reach the Forwarder in the order of Enqueue (G12). Only a
-//     request that the book would let go ahead passes one that waits there.
+//   - The requests of one connection that share a sender and a chain reach the Forwarder in the order of Enqueue (G12). Once one
+//     waits in the book, that keeps its place, also for its further trials.
 //   - A request's arrival is fixed, and all its limits derive from its one deadline. Only a chain's restart and a wait in the book put
-//     that off, for the request and for those behind it.
+//     that off.
 //   - A request counts in the backlog from Enqueue until it is refused or settled, and the backlog never stays above MaxBacklog.
 //   - Request.End runs once.
 //

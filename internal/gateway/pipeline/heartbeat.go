@@ -37,6 +37,9 @@ func (q *Pipeline) Hear(now time.Time, m *protocol.Heartbeat) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.hold.chainIDs, q.hold.heard = restarting, heard
+	for _, chainID := range restarting {
+		q.restartingAt[chainID] = now
+	}
 	if m.IsOutbid {
 		q.waiting.excuse(now)
 	}

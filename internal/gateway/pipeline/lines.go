@@ -10,7 +10,7 @@ import (
 )
 
 // The book may refuse a request for an outdated trial, and the next attempt must still come before its sender's later requests
-// (G12). So those wait here until the book has decided it for good. They have no timer: the request ahead arrived earlier, and
+// (G12). So those wait here until the book has decided it for good, or lets it wait, and so keeps its place. They have no timer: the request ahead arrived earlier, and
 // ends by its deadline. Pipeline.mu guards all of this file.
 
 // A lineKey is an account on one connection. Anyone can send a signed transaction again, so requests of another connection must
@@ -25,13 +25,13 @@ type lines map[lineKey][]*Request
 
 var errTooLongInLine = refusal.Unavailable.Because("its trials, or those of its sender's earlier requests, have taken too long")
 
-// keysOf yields each of a request's lines once, with its first leg there.
-func (r *Request) keysOf(yield func(lineKey, *ethtx.Tx) bool) {
+// keys yields each of a request's lines once.
+func (r *Request) keys(yield func(lineKey) bool) {
 	txs := r.Terms.Txs
 	for i := range txs {
 		account := accountOf(&txs[i])
 		isFirst := !slices.ContainsFunc(txs[:i], func(earlier ethtx.Tx) bool { return accountOf(&earlier) == account })
-		if isFirst && !yield(lineKey{account, r.Terms.Connection}, &txs[i]) {
+		if isFirst && !yield(lineKey{account, r.Terms.Connection}) {
 			return
 		}
 	}
@@ -43,9 +43,7 @@ func (q *Pipeline) keepInLines(now time.Time, batch []*Request) []*Request {
 		if r.err != nil || r.trials == nil && !q.lines.holdUp(r) {
 			return false
 		}
-		if !q.lines.letPass(r) {
-			q.lines.join(r)
-		}
+		q.lines.join(r)
 		if r.behind == 0 {
 			q.advance(now, r)
 		}
@@ -57,7 +55,7 @@ func (l lines) holdUp(r *Request) bool {
 	if len(l) == 0 {
 		return false
 	}
-	for key := range r.keysOf {
+	for key := range r.keys {
 		if len(l[key]) > 0 {
 			return true
 		}
@@ -67,7 +65,7 @@ func (l lines) holdUp(r *Request) bool {
 
 func (l lines) join(r *Request) {
 	r.state, r.isInLines = inLine, true
-	for key := range r.keysOf {
+	for key := range r.keys {
 		if len(l[key]) > 0 {
 			r.behind++
 			r.isDelayed = true
@@ -76,55 +74,22 @@ func (l lines) join(r *Request) {
 	}
 }
 
-// letPass reports whether a request goes ahead of one that waits in the book, as it would there: it has an earlier nonce, which
-// may fill a gap, or it outbids that request for its nonce.
-func (l lines) letPass(r *Request) bool {
-	for key, tx := range r.keysOf {
-		line := l[key]
-		if len(line) == 0 || line[0].state != inBook {
-			continue
-		}
-		for waitersKey, waiting := range line[0].keysOf {
-			if waitersKey == key && (tx.Nonce < waiting.Nonce || tx.Nonce == waiting.Nonce && tx.Outbids(waiting)) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// letPass lets those requests go on that go ahead of one which has begun to wait in the book.
-func (q *Pipeline) letPass(now time.Time, waiter *Request) {
-	for key := range waiter.keysOf {
-		for _, r := range slices.Clone(q.lines[key]) {
-			if r.state == inLine && q.lines.letPass(r) {
-				q.leaveLines(now, r)
-				q.advance(now, r)
-			}
-		}
-	}
-}
-
-// leaveLines removes a request from its lines, if it is in any. Those behind it have waited for it, and so get its deadline.
+// leaveLines removes a request from the front of its lines, if it is in any.
 func (q *Pipeline) leaveLines(now time.Time, r *Request) {
 	if !r.isInLines {
 		return
 	}
 	r.isInLines = false
-	for key := range r.keysOf {
+	for key := range r.keys {
 		line := q.lines[key]
-		switch place := slices.Index(line, r); {
-		case len(line) == 1:
+		if len(line) == 1 {
 			delete(q.lines, key)
-		case place > 0:
-			q.lines[key] = slices.Delete(line, place, place+1)
-		default:
-			next := line[1]
-			line[0], q.lines[key] = nil, line[1:]
-			next.putOff(r.deadline)
-			if next.behind--; next.behind == 0 {
-				q.advance(now, next)
-			}
+			continue
+		}
+		next := line[1]
+		line[0], q.lines[key] = nil, line[1:]
+		if next.behind--; next.behind == 0 {
+			q.advance(now, next)
 		}
 	}
 }

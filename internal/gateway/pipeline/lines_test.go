@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,7 +33,9 @@ type rig struct {
 	// engines lets each chain run one trial at a time, which takes trialTime.
 	engines   [2]chan struct{}
 	trialTime [2]time.Duration
-	decide    func(*Request) protocol.Outcome
+	// isDown makes every trial meet an outage.
+	isDown atomic.Bool
+	decide func(*Request) protocol.Outcome
 
 	mu      sync.Mutex
 	sent    []*Request
@@ -68,6 +71,9 @@ func (g *rig) Forward(_ time.Time, batch []*Request) {
 }
 
 func (g *rig) Try(ctx context.Context, _ *Request, plan TrialPlan) (*protocol.Trial, error) {
+	if g.isDown.Load() {
+		return &protocol.Trial{HasFailed: true}, refusal.Unavailable
+	}
 	for _, chain := range plan.Chains {
 		select {
 		case g.engines[chain] <- struct{}{}:
@@ -83,7 +89,7 @@ func (g *rig) Try(ctx context.Context, _ *Request, plan TrialPlan) (*protocol.Tr
 // A call describes a request with one transfer. Its client has one connection.
 type call struct {
 	client, sender, chain int
-	nonce, tip            int64
+	nonce                 int64
 	isTried               bool
 }
 
@@ -91,13 +97,13 @@ var signedTransfers sync.Map // by call
 
 // send enqueues a request, and lets no time pass.
 func (g *rig) send(c call) *Request {
-	signed := call{sender: c.sender, chain: c.chain, nonce: c.nonce, tip: c.tip}
+	signed := call{sender: c.sender, chain: c.chain, nonce: c.nonce}
 	raw, isSigned := signedTransfers.Load(signed)
 	if !isSigned {
 		key, _ := crypto.ToECDSA(crypto.Keccak256(fmt.Append(nil, c.sender)))
 		id := new(big.Int).SetUint64(g.rules.Chains[c.chain].ChainID)
 		raw, _ = types.MustSignNewTx(key, types.LatestSignerForChainID(id), &types.DynamicFeeTx{
-			ChainID: id, Nonce: uint64(c.nonce), Gas: 21_000, GasFeeCap: big.NewInt(1e10), GasTipCap: big.NewInt(c.tip), To: &common.Address{1},
+			ChainID: id, Nonce: uint64(c.nonce), Gas: 21_000, GasFeeCap: big.NewInt(1e10), To: &common.Address{1},
 		}).MarshalBinary()
 		signedTransfers.Store(signed, raw)
 	}
@@ -215,18 +221,15 @@ func TestAReceiptThatAwaitsItsDeliveryHoldsUpNoRequest(t *testing.T) {
 func TestATriedRequestWaitsInTheBookAsAnyOtherDoes(t *testing.T) {
 	withRig(t, func(g *rig) {
 		const wait, longest = 8 * time.Second, 9500 * time.Millisecond
-		tried, next, cheaper := g.send(call{nonce: 1, tip: 5, isTried: true}), g.send(call{nonce: 2}), g.send(call{nonce: 1, tip: 4})
-		dearer := g.send(call{nonce: 1, tip: 6})
+		tried, next, second := g.send(call{isTried: true}), g.send(call{nonce: 1}), g.send(call{nonce: 2, isTried: true})
 		g.wantSent("at first", tried)
 		if !tried.Terms.MayWait || tried.Terms.ArrivedMs != uint64(tried.arrived.UnixMilli()) {
 			t.Errorf("the request is sent as %+v", tried.Terms)
 		}
 		g.NoteWait(tried)
-		g.wantSent("once it waits", dearer)
-		earlier := g.send(call{nonce: 0})
-		g.wantSent("with the nonce before", earlier)
-		g.answer(dearer, protocol.Outcome{Refusal: refusal.Underpriced})
-		g.answer(earlier, promised)
+		g.wantSent("once it waits", next, second) // Only the book can show them to a look-up, or let a rival pass.
+		g.answer(next, promised)
+		g.answer(second, promised)
 
 		g.pass(wait)
 		for range len(watches[protocol.MustSucceed]) { // The wait itself uses up no trial.
@@ -237,12 +240,10 @@ func TestATriedRequestWaitsInTheBookAsAnyOtherDoes(t *testing.T) {
 			t.Errorf("the request is sent again as %+v", tried.Terms)
 		}
 		g.answer(tried, outdated)
-		g.wantSent("after its last trial", next, cheaper)
-		if limits := next.Limits(); !errors.Is(g.answers[tried], refusal.Contended) || limits.AnswerBy.Sub(next.arrived) != longest {
-			t.Errorf("it got %v, and the next has the limits %+v", g.answers[tried], limits)
+		g.wantSent("after its last trial")
+		if limits := tried.Limits(); !errors.Is(g.answers[tried], refusal.Contended) || limits.AnswerBy.Sub(tried.arrived) != longest {
+			t.Errorf("it got %v, and has the limits %+v", g.answers[tried], limits)
 		}
-		g.answer(next, promised)
-		g.answer(cheaper, promised)
 		g.wantEmpty()
 	})
 }
@@ -343,4 +344,32 @@ func TestARequestEndsOnlyOnce(t *testing.T) {
 		}
 	}()
 	r.End(nil, nil)
+}
+
+// Guarantees: G30.
+func TestATrialThatMeetsARestartIsMadeAgain(t *testing.T) {
+	withRig(t, func(g *rig) {
+		const heartbeat = 25 * time.Millisecond
+		g.isDown.Store(true)
+		tried := g.send(call{isTried: true})
+		for range 3 * time.Second / heartbeat {
+			g.pass(heartbeat)
+			g.Hear(time.Now(), &protocol.Heartbeat{HasRelease6: true, Slots: []protocol.OpenSlot{{Restarting: true}}})
+		}
+		g.hear(true)
+		g.pass(2 * restartPoll) // The node takes legs, and answers no read yet.
+		g.wantSent("during the restart")
+		g.isDown.Store(false)
+		g.pass(2 * restartPoll)
+		if g.wantSent("after it", tried); tried.Terms.Trial.HasFailed {
+			t.Error("the trial has failed")
+		}
+		g.answer(tried, promised)
+
+		g.pass(maxHold)
+		g.isDown.Store(true)
+		failed := g.send(call{isTried: true})
+		g.pass(restartPoll)
+		g.wantSent("at an outage that is no restart", failed)
+	})
 }

@@ -45,9 +45,11 @@ type Pipeline struct {
 	// it is below allowed.
 	passed, allowed int64
 	workers
-	hold  restartHold
-	lines lines
-	lanes map[laneKey]*lane
+	hold restartHold
+	// restartingAt has, by chain ID, when the leader last called a chain restarting.
+	restartingAt map[uint64]time.Time
+	lines        lines
+	lanes        map[laneKey]*lane
 	// lanesSweptAt is when the lanes were last searched for overdue requests.
 	lanesSweptAt time.Time
 	// due has the requests in that state, in the order in which they are to leave.
@@ -56,7 +58,7 @@ type Pipeline struct {
 
 // New returns an empty pipeline, which recovers senders on at most that many goroutines; see Workers.
 func New(host Host, workers int) *Pipeline {
-	q := &Pipeline{host: host, allowed: MaxBacklog, lines: lines{}, lanes: map[laneKey]*lane{}}
+	q := &Pipeline{host: host, allowed: MaxBacklog, lines: lines{}, lanes: map[laneKey]*lane{}, restartingAt: map[uint64]time.Time{}}
 	q.freeWorkers, q.origin.Run = workers, rand.Uint64()
 	return q
 }
@@ -138,9 +140,10 @@ func (q *Pipeline) Settle(now time.Time, results []Result) (final []Result, refu
 	return results[:len(results)-kept], q.waiting.takeRefused()
 }
 
-// NoteWait is the Forwarder's OnWait. As after Settle and NoteHeld, the next Allow sends on what that has released.
+// NoteWait is the Forwarder's OnWait. From now on the book keeps the order behind the request.
+// As after Settle and NoteHeld, the next Allow sends on what that has released.
 func (q *Pipeline) NoteWait(r *Request) {
-	if r.trials == nil { // The book keeps the order behind it.
+	if r.trials == nil {
 		return
 	}
 	q.mu.Lock()
@@ -148,7 +151,7 @@ func (q *Pipeline) NoteWait(r *Request) {
 	r.state = inBook
 	r.putOff(r.latest())
 	q.leaveLane(r)
-	q.letPass(time.Now(), r)
+	q.leaveLines(time.Now(), r)
 }
 
 // NoteHeld is the Forwarder's OnHeld. The request has its promise, and so holds up no other.

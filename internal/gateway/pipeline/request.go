@@ -57,7 +57,7 @@ type Request struct {
 	arrived, forwardedAt time.Time
 	// deadline is when the request must have its answer.
 	deadline time.Time
-	// heldFor is the time in the state held, which counts toward no limit.
+	// heldFor is the time spent waiting for a restart, which counts toward no limit.
 	heldFor time.Duration
 	// longestWait is how long the book lets a request wait. It is set when the request leaves.
 	longestWait time.Duration

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -37,6 +38,8 @@ const (
 	// A request keeps its place while the leader answers. So a lane has its places once more for each nearby in the round trip to
 	// the leader, up to maxPlacesFactor times.
 	nearby, maxPlacesFactor = 10 * time.Millisecond, 8
+	// restartPoll is the time of four heartbeats, within which the leader says that a chain restarts.
+	restartPoll = 100 * time.Millisecond
 )
 
 var (
@@ -224,11 +227,8 @@ func (q *Pipeline) startTrial(r *Request) {
 	if !heard.HasRelease7 { // A replica of release 6 could not read a request that has a trial and may wait.
 		r.Terms.MayWait, r.Terms.MayWaitForGap = false, false
 	}
-	// A trial that runs out of time still goes to the book.
-	ctx, cancel := context.WithDeadline(r.Ctx, r.Limits().SendBy.Add(-lastAttempt/5))
 	go func() {
-		defer cancel()
-		trial, failure := q.host.Try(ctx, r, t.plan)
+		trial, failure := q.tryThroughRestarts(r)
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		trial.Watches = t.watches[0]
@@ -236,6 +236,44 @@ func (q *Pipeline) startTrial(r *Request) {
 		q.makeDue(r)
 		q.wakeWorker(time.Now())
 	}()
+}
+
+// tryThroughRestarts makes a request's trial, and makes it again if it meets a restart of one of its chains (G30). A node stops
+// answering before the leader says that it restarts, and takes legs again before it answers reads. The caller does not hold q.mu.
+func (q *Pipeline) tryThroughRestarts(r *Request) (*protocol.Trial, error) {
+	for {
+		began := time.Now()
+		// A trial that runs out of time still goes to the book.
+		ctx, cancel := context.WithDeadline(r.Ctx, r.Limits().SendBy.Add(-lastAttempt/5))
+		trial, failure := q.host.Try(ctx, r, r.trials.plan)
+		cancel()
+		since := began
+		if errors.Is(failure, refusal.Unavailable) {
+			time.Sleep(restartPoll)
+			since = began.Add(-maxHold)
+		}
+		if !q.holdsForRestart(r, since, time.Since(began)) {
+			return trial, failure
+		}
+		for q.holdsForRestart(r, time.Now().Add(-restartPoll), restartPoll) {
+			time.Sleep(restartPoll)
+		}
+	}
+}
+
+// holdsForRestart reports whether one of a request's chains has been called restarting since a time, and the request may wait that
+// much longer for it. If so, that time counts as held.
+func (q *Pipeline) holdsForRestart(r *Request, since time.Time, wait time.Duration) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	hasRestarted := func(tx ethtx.Tx) bool { return q.restartingAt[tx.ChainID].After(since) }
+	if r.heldFor >= maxHold || r.Ctx.Err() != nil || !slices.ContainsFunc(r.Terms.Txs, hasRestarted) {
+		return false
+	}
+	wait = min(wait, maxHold-r.heldFor)
+	r.heldFor += wait
+	r.putOff(r.deadline.Add(wait))
+	return true
 }
 
 // settleTrial acts on the book's outcome for a request with trials, and reports whether the request is tried again.

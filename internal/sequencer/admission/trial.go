@@ -72,3 +72,57 @@ func (b *Book) outdate(r *protocol.Request) Decision {
 	planned := &b.plan.legs[max(leg, 0)]
 	return Decision{Refusal: refusal.Contended, Chain: uint8(planned.chain), Number: uint64(planned.block)}
 }
+
+// keptPlaceMs is how long the place of a request that has waited is kept for its next attempt. A trial takes at most 1.5 s. The
+// requests behind it would otherwise be judged in between, and find a gap in their nonces.
+const keptPlaceMs = 2000
+
+// placeKeptFor returns the waiter in the state forTrial of which a request is an attempt, or nil.
+func (b *Book) placeKeptFor(r *protocol.Request) *waiter {
+	if r.Trial == nil {
+		return nil
+	}
+	for _, w := range b.waiting.byID[r.ID] {
+		kept := &w.request
+		if w.Cause.State == forTrial && kept.ID == r.ID && kept.Origin.Run == r.Origin.Run && kept.Connection == r.Connection {
+			return w
+		}
+	}
+	return nil
+}
+
+// decideInPlaceOf decides an attempt ahead of the requests that wait behind its place. Only an outdated trial keeps that place.
+func (b *Book) decideInPlaceOf(e *Entry, w *waiter, r *protocol.Request, batch *Batch) Decision {
+	id, decision := b.judge(e, r)
+	isTheWaiter := r.Origin == w.request.Origin // Its gateway has missed the answer, so its trial is that from before the wait.
+	switch reason := decision.Refusal; {
+	case isTheWaiter && (reason == refusal.None || reason == refusal.WouldRevert):
+		decision = b.outdate(r)
+	case reason != refusal.None && reason != refusal.Contended:
+		if cause := b.causeToWait(r, decision, unhindered, w.TimeMs); cause.State != ended {
+			decision = cause.refusal(decision, refusal.Unavailable)
+		}
+	}
+	if decision.Refusal == refusal.Contended {
+		w.GapEndMs = b.ClockMs + keptPlaceMs
+		return decision
+	}
+	b.waiting.set(w, cause{})
+	if decision.Refusal != refusal.None {
+		return decision
+	}
+	return b.admit(r, id, b.nextTx, batch)
+}
+
+// dropKeptPlaces ends the places whose next attempt has not come. Their requests have had their answers.
+func (b *Book) dropKeptPlaces() {
+	var over []*waiter
+	for _, w := range b.waiting.all {
+		if w.Cause.State == forTrial && (b.ClockMs >= w.GapEndMs || b.isOutOfTime(w)) {
+			over = append(over, w)
+		}
+	}
+	for _, w := range over {
+		b.waiting.set(w, cause{})
+	}
+}

@@ -91,7 +91,48 @@ func TestATriedRequestWaitsAsAnyOtherAndNoTrialOutlastsTheWait(t *testing.T) {
 	if w.outcomes[3].Number != 6 {
 		t.Errorf("the next trial is to be in block %d", w.outcomes[3].Number)
 	}
+	w.pass(keptPlaceMs)
 	w.expectAnEmptyRoom()
+}
+
+// Guarantees: G12.
+func TestRequestsWaitInTheBookBehindTheNextAttemptOfATriedOne(t *testing.T) {
+	attempt := func(w *walletRig, trial protocol.Trial) {
+		next := *w.sent[0]
+		next.Origin, next.Trial = protocol.Origin{}, &trial
+		w.send(&next)
+	}
+	in := func(w *walletRig, block promise.BlockNumber) protocol.Trial {
+		return protocol.Trial{Chains: []protocol.TriedChain{{ChainID: w.genesis.Chains[ferrow].ChainID, After: protocol.Cursor{Block: 6}, Block: block}}}
+	}
+	for want, event := range map[string]func(*walletRig){
+		"contended 6.1 6.0": func(w *walletRig) { attempt(w, in(w, 6)) },
+		"contended 6.1 contended 6.0": func(w *walletRig) {
+			w.pass(keptPlaceMs - 1)
+			attempt(w, in(w, 5))
+			w.pass(keptPlaceMs - 1)
+			attempt(w, in(w, 6))
+		},
+		"contended waits":                       func(w *walletRig) { w.send(w.sent[0], w.sent[1]) },
+		"contended nonce_too_high would_revert": func(w *walletRig) { attempt(w, protocol.Trial{HasFailed: true}) },
+		"contended nonce_too_high":              func(w *walletRig) { w.pass(keptPlaceMs) },
+		"contended nonce_too_low 6.1 6.0": func(w *walletRig) {
+			w.send(w.fromBlock(0, dearer(rival(1))))
+			attempt(w, in(w, 6))
+		},
+	} {
+		w := newWalletRig(t)
+		first := w.fromBlock(6, nonce(0))
+		first.Trial = new(in(w, 6)) // It would hold, but is older than the wait.
+		w.send(first, w.fromBlock(0, nonce(1)))
+		w.windows[ferrow].First = 6
+		w.pass(0)
+		w.expect("contended waits")
+		w.refused(refusal.Unavailable, &protocol.Request{Kind: protocol.KindReceipt, ID: w.sent[1].DeriveID()})
+		event(w)
+		w.pass(0)
+		w.expect(want)
+	}
 }
 
 func TestATriedRequestThatACreditCoversIsNotToldThatItLacksFunds(t *testing.T) {

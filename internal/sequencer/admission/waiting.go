@@ -21,6 +21,7 @@ import (
 //  5. A request that outbids a waiting one for its nonce goes ahead of it, as rivals.go describes.
 //  6. Every wait ends within protocol.MaxWaitMs of the request's arrival, which is that at its gateway if the request says when that was.
 //  7. No trial outlasts a wait. Such a request is refused as contended in place of its promise, and its gateway tries it again.
+//     It keeps its place meanwhile, which the next attempt takes; see trial.go.
 //
 // So a request waits only for time or for earlier requests, except under rules 3 and 5. A waiting request
 // reserves nothing. It is decided under the block windows of the entry in which its wait ends.
@@ -35,8 +36,11 @@ func (b *Book) Waiting() (count int, anyIsReady bool) {
 
 // decideNew gives a request that has just arrived a promise, a refusal or a place in the waiting room.
 func (b *Book) decideNew(e *Entry, r *protocol.Request, batch *Batch) Decision {
-	if w := b.waiting.find(r); w != nil { // The gateway has sent it again, as after a failover.
+	if w := b.waiting.find(r); w != nil && w.Cause.State != forTrial { // The gateway has sent it again, as after a failover.
 		return b.stillWaits(w)
+	}
+	if w := b.placeKeptFor(r); w != nil {
+		return b.decideInPlaceOf(e, w, r, batch)
 	}
 	id, decision := b.judge(e, r)
 	turn := b.turnOf(r, b.nextTx)
@@ -174,8 +178,12 @@ func (c cause) refusal(judged Decision, otherwise refusal.Reason) Decision {
 
 // review makes the waiting requests ready whose cause to wait may have passed, or whose time is up.
 func (b *Book) review(e *Entry) {
+	b.dropKeptPlaces()
 	var due []*waiter
 	for _, w := range b.waiting.all {
+		if w.Cause.State == forTrial {
+			continue
+		}
 		if b.isOutOfTime(w) || b.isOutOfBlocks(w) || b.hasExpired(&w.request) || b.causeHasPassed(e, w) {
 			due = append(due, w)
 		}
@@ -244,7 +252,7 @@ func (b *Book) resume(epoch promise.Epoch, e *Entry) *Decisions {
 		legs += len(w.request.Txs)
 		decision, cause := b.decideAgain(e, w, batch)
 		b.wait(w, cause)
-		if cause.State == ended {
+		if cause.State == ended || cause.State == forTrial {
 			decisions.List = append(decisions.List, b.orEarlierPromise(&w.request, decision))
 			decisions.Waited = append(decisions.Waited, w.request.Origin)
 		}
@@ -286,7 +294,8 @@ func (b *Book) decideAgain(e *Entry, w *waiter, batch *Batch) (Decision, cause) 
 		}
 	}
 	if r.Trial != nil {
-		return b.outdate(r), cause{}
+		w.GapEndMs = b.ClockMs + keptPlaceMs
+		return b.outdate(r), cause{State: forTrial}
 	}
 	return b.admit(r, id, w.ref(), batch), cause{}
 }

@@ -33,6 +33,7 @@ const (
 	forChain                     // the end of a restart of one of its chains
 	forRival                     // the outcome of a later request that outbids it for a nonce
 	forCredits                   // as forFinality, or an EVM chain's word on what its sealed blocks have credited to the sender
+	forTrial                     // its next attempt, for which it only keeps the place
 )
 
 // A cause is a waitState, with the leg and the block that it concerns.
@@ -49,7 +50,8 @@ type savedWaiter struct {
 	FirstTx uint32
 	// ClockMs and TimeMs are the book's clock and the time of day at the request's arrival.
 	ClockMs, TimeMs uint64
-	// GapEndMs is when the wait for a gap ends, on the book's clock, or 0 if the request has met no gap.
+	// GapEndMs is when the wait for a gap ends, on the book's clock, or 0 if the request has met no gap. In the
+	// state forTrial, it is when that ends.
 	GapEndMs uint64
 	// LastBlocks has the last block that MaxBlocksAhead allowed each leg at the arrival. It may be empty.
 	LastBlocks []promise.BlockNumber
