@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/chain/machine"
@@ -17,7 +18,7 @@ const (
 	relayPatience = time.Second
 	// A node also asks while all sequencers have been silent for between cutAfter and cutUntil. They give their last promises for a
 	// chain about when the first has passed, and the record takes those legs as delivered a second later (G52).
-	cutAfter, cutUntil = 300 * time.Millisecond, 2 * time.Second
+	cutAfter, cutUntil = 300 * time.Millisecond, 1100 * time.Millisecond
 )
 
 // isNewlyCut reports whether the node has just lost sight of all sequencers.
@@ -29,9 +30,27 @@ func (p *process) isNewlyCut(ctx context.Context) bool {
 	return cutAfter <= silence && silence <= cutUntil
 }
 
-// askRelays fetches legs through the other nodes in turn, until ctx ends. It does so at the start of a cut, and while a block is
-// overdue and no sequencer brings any.
+// relays returns the nodes that can relay legs to this one.
+func (p *process) relays() []string {
+	topology := p.network.CurrentTopology()
+	return slices.DeleteFunc(slices.Concat(topology.Names(config.Settlement), topology.NodesOfChain(p.rules.Name)),
+		func(name string) bool { return name == p.node.Name })
+}
+
+// askRelay takes the legs that one relay brings.
+func (p *process) askRelay(ctx context.Context, identity *config.Identity, relay string) {
+	take := func(m *protocol.OverdueLegs) { p.takeRelayed(ctx, m) }
+	err := legrelay.Fetch(ctx, p.node.Transport, p.network, identity, relay, p.rules.ChainID, p.published.Load().Cursor, take)
+	if errors.Is(err, legrelay.ErrForged) {
+		p.node.Logger.Warn("a relay is faulty", "error", err)
+	}
+}
+
+// askRelays fetches legs through the other nodes, until ctx ends. At the start of a cut it asks all at once, since no time is left
+// to wait for a silent one. It asks them in turn while a block is overdue and no sequencer brings any.
 func (p *process) askRelays(ctx context.Context, identity *config.Identity) {
+	var early sync.WaitGroup
+	defer early.Wait()
 	ticker := time.NewTicker(legrelay.Interval)
 	defer ticker.Stop()
 	var legs uint64 // how many the node had taken at quietSince
@@ -40,22 +59,22 @@ func (p *process) askRelays(ctx context.Context, identity *config.Identity) {
 		case <-ticker.C:
 		case <-ctx.Done():
 		}
+		if p.isNewlyCut(ctx) {
+			for _, relay := range p.relays() {
+				early.Go(func() { p.askRelay(ctx, identity, relay) })
+			}
+			continue
+		}
 		now, progress := time.Now(), p.published.Load()
 		if taken := progress.Executed + progress.Void; taken != legs {
 			legs, quietSince = taken, now
 		}
 		isOverdue := progress.Cursor.Block <= progress.Genesis.BlockAt(progress.Index, now.Add(-progress.ClockError-relayPatience).UnixMilli())
-		if isWaiting := isOverdue && now.Sub(quietSince) >= relayPatience; !isWaiting && !p.isNewlyCut(ctx) {
+		if !isOverdue || now.Sub(quietSince) < relayPatience {
 			continue
 		}
-		topology := p.network.CurrentTopology()
-		relays := slices.DeleteFunc(slices.Concat(topology.Names(config.Settlement), topology.NodesOfChain(p.rules.Name)),
-			func(name string) bool { return name == p.node.Name })
-		take := func(m *protocol.OverdueLegs) { p.takeRelayed(ctx, m) }
-		err := legrelay.Fetch(ctx, p.node.Transport, p.network, identity, relays[turn%len(relays)], p.rules.ChainID, progress.Cursor, take)
-		if errors.Is(err, legrelay.ErrForged) {
-			p.node.Logger.Warn("a relay is faulty", "error", err)
-		}
+		relays := p.relays()
+		p.askRelay(ctx, identity, relays[turn%len(relays)])
 		if after := p.published.Load(); after.Executed+after.Void != legs {
 			legs = after.Executed + after.Void // This relay works, so it is asked again at once.
 		} else if turn++; turn%len(relays) == 0 {

@@ -9,6 +9,6 @@
 - **Fix:** A chain asks as soon as all sequencers have been silent for 300 ms. It sends a key, for which it vouches with its certificate,
   and gets all its legs encrypted under that. So no relay reads a leg early, and the promise does not break. A member of release 6 passes
   all that on unchanged.
-- **Cost:** When all sequencers fall silent, each chain asks the members up to seven more times. The question and the answer have new
+- **Cost:** When all sequencers fall silent, each chain asks each member about three more times. The question and the answer have new
   fields.
 - **Test:** `TestLegsReachACutChainBeforeTheSequencersDie` and `TestOnlyItsChainCanReadALegThatIsNotDue`.

@@ -147,3 +147,13 @@ func TestADebtIsPaidOnceTheEscrowIsFree(t *testing.T) {
 		restart(t, g)
 	}
 }
+
+// Guarantees: G51.
+func TestBeforeRelease7AMemberTakesTheClaimThatAWithdrawalAwaits(t *testing.T) {
+	g := joinedGame(t, genesis.Release6)
+	withdrawal := [][]byte{withdrawalOf(g.Game, ferrow, 0, 5)}
+	kept := promiseOf(g.Game, withdrawal...)
+	sealWithdrawals(g.Game, withdrawal, withdrawal...)
+	g.EndBlock()
+	wantCheck(g.Game, g.ClaimOf(kept), false, nil)
+}

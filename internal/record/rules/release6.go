@@ -39,7 +39,7 @@ func (e *evidence) checkIsJudgedRightly(a *record.Action) error {
 	case a.Claim != nil:
 		e.foreseesRelease7 = true
 		by, _, _, err := e.checkAnyClaim(a)
-		if err == nil && by == thisNetwork && e.mayCostASuretyIfKept(&a.Claim.Promise) {
+		if err == nil && by == thisNetwork && e.mayCostASuretyIfKept(&a.Claim.Promise) && !e.isAwaitedByAWithdrawal(&a.Claim.Promise) {
 			return errAwaitsStatement
 		}
 		return err
@@ -53,4 +53,10 @@ func (e *evidence) mayCostASuretyIfKept(p *promise.Promise) bool {
 	hasOwnEther := func(c genesis.Chain) bool { return c.HasBroughtState() && p.HasLegOn(c.ChainID) }
 	isBroken := e.due(p.Deadline, p.Legs) && e.missed(p) != 0
 	return p.Sequence > e.Recorded && !isBroken && slices.ContainsFunc(e.genesis.Chains, hasOwnEther)
+}
+
+// isAwaitedByAWithdrawal reports whether a promise would vouch for a withdrawal that waits. Without it, that would be held.
+func (e *evidence) isAwaitedByAWithdrawal(p *promise.Promise) bool {
+	unpromised := e.findUnpromised()
+	return slices.ContainsFunc(p.Legs, func(leg promise.Leg) bool { return unpromised[leg] != nil })
 }

@@ -42,6 +42,10 @@ const relayedBeforeADeath = "legs that were relayed before the sequencers died"
 // those legs as delivered, and by no more.
 func (w *world) cutAChainBeforeADeath() {
 	chain := w.of(config.ChainRole)[0]
+	if members := w.of(config.Settlement); len(members) >= 3 { // The chain would ask this one first.
+		defer w.heal(w.inject(isolation, members[:1]))
+		time.Sleep(failoverGap)
+	}
 	cut := w.inject(longSplit, nodes{chain})
 	w.users.hurry()
 	time.Sleep(w.Tuning.LagLimit + time.Second)
