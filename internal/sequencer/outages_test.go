@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // Guarantees: G52.
@@ -36,7 +38,12 @@ func TestAChainWithASuretySellsNothingThatAnOutageWouldExcuse(t *testing.T) {
 	hear(1, 1, nil, 3*time.Second)
 	wantOpen("in a cut, without a surety", true)
 	hear(1, 1, surety, 700*time.Millisecond)
-	wantOpen("in a cut that no block can show yet", true)
+	knownbug.Expect(t, 4261, func() error {
+		if r.window(0).First > 0 {
+			return errors.New("700 ms into a cut, which no block shows yet, the chain sells what the outage will excuse")
+		}
+		return nil
+	})
 	hear(1, 1, surety, 850*time.Millisecond)
 	wantOpen("in a cut that the record is about to show", false)
 	hear(6, 7, surety, soon)

@@ -4,7 +4,6 @@
 - **Kind:** attack
 - **Known issue:** A team that learns of a cut between the sequencers and settlement within 300 ms, or otherwise than by the record before the next block,
   can still take its surety's worth from the escrow (G52).
-- **No test:** What is left is a race against a team's own means of seeing a cut, which no test here has.
 - **Found by:** an independent check
 - **How it showed:** A team sent probes, and watched for the first settlement block that lacked them. It then bought 2 ether of penalties,
   and stopped its node. The escrow paid.
@@ -14,4 +13,4 @@
   and then excuse nothing. That needs a new action of the record, and was not built.
 - **Cost:** Each member answers each sequencer ten times a second. If the leader's own link to settlement is cut, such a chain closes for
   about 200 ms, once.
-- **Test:** `TestAChainWithASuretySellsNothingThatAnOutageWouldExcuse`.
+- **Test:** `TestAChainWithASuretySellsNothingThatAnOutageWouldExcuse`, of which one step is expected to fail.

@@ -1,6 +1,9 @@
 # 4262. Both clients quote wrongly for a bundle of a joined chain and a chain with a surety
 
-- **State:** fixed
+- **State:** partly fixed
+- **Kind:** wrong answer
+- **Known issue:** For a bundle of a joined chain and a chain with a surety, a client quotes a penalty of over about 0.25 ether, and its request then gets
+  `underpriced`, unless it raises its highest gas price (G49).
 - **Found by:** an independent check
 - **How it showed:** A quote of 0.04 ether got 0.0219, one of 0.3 got `underpriced`, and one with a tip said `exposure_limit` for what was
   on sale.
@@ -9,3 +12,4 @@
   whose fees were to buy its `penalty` gets `underpriced`, and not less, so a client signs it again.
 - **Cost:** A client of release 6 quotes too high a penalty for such a bundle. That refusal's text still speaks of demand.
 - **Test:** `TestAQuoteCountsNoOwnEtherBesideAnotherChainsSurety` and `TestAChainsOwnEtherBuysNothingThatAnotherChainsSuretyRepays`.
+  `TestAQuoteNamesNoPriceThatItsRequestWouldNotPay` is expected to fail.
