@@ -118,6 +118,12 @@ func (c *cluster) stop(names ...string) {
 func (c *cluster) call(name string, result any, method string, params ...any) (err error) {
 	c.t.Helper()
 	n, _ := c.Node(name)
+	hasAnswered := false
+	defer func() {
+		if !hasAnswered {
+			c.t.Logf("with blocks of %d ms, its last error was: %v", c.Genesis.SettlementBlockMs, err)
+		}
+	}()
 	c.until(name+" answers "+method, func() bool {
 		err = jsonrpc.Call(c.t.Context(), n.URL(), result, method, params...)
 		if errors.Is(err, refusal.RateLimited) { // The test's own polling can use up its rate.
@@ -125,6 +131,7 @@ func (c *cluster) call(name string, result any, method string, params ...any) (e
 		}
 		return err == nil || !jsonrpc.Inconclusive(err) || errors.Is(err, refusal.Pruned)
 	})
+	hasAnswered = true
 	return err
 }
 

@@ -68,7 +68,7 @@ func (q *Service) blockTime() time.Duration {
 }
 
 // Stale reports whether the node has had no proof for the time of MaxLag blocks, because it is cut off or behind, or
-// settlement has stopped. A stale node still gives the answers that can never change, and refuses the others at once.
+// settlement has stopped. A stale node still gives the answers that can never change, and soon refuses the others at once.
 func (q *Service) Stale() bool {
 	if q.prover == nil {
 		return false
@@ -136,8 +136,11 @@ func (q *Service) awaitProof(ctx context.Context, since time.Time) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for ctx.Err() == nil && !q.Stale() {
+	for ctx.Err() == nil {
 		provenAt, proven := q.prover.newest()
+		if q.Stale() && time.Since(provenAt) > ProofTimeout { // Where blocks are quick, any one proof may take longer than MaxLag.
+			break
+		}
 		if !provenAt.Before(since) {
 			return nil
 		}

@@ -127,3 +127,25 @@ func TestAnyNumberOfQueriesOutlastsAFailoverOfSettlement(t *testing.T) {
 		}
 	})
 }
+
+// Guarantees: G27.
+func TestAProofCountsThoughItTakesLongerThanEightQuickBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const proofTime = 700 * time.Millisecond
+		q := &Service{genesis: genesis.Default(time.Now())}
+		q.genesis.SettlementBlockMs = 50
+		q.ProveWith(nil)
+		q.prover.note(time.Now())
+		time.Sleep(proofTime)
+		asked := time.Now()
+		time.AfterFunc(proofTime, func() { q.prover.note(asked) })
+		if err := q.awaitProof(t.Context(), asked); err != nil || time.Since(asked) != proofTime {
+			t.Errorf("after %v, the query gets %v", time.Since(asked), err)
+		}
+		time.Sleep(ProofTimeout)
+		asked = time.Now()
+		if err := q.awaitProof(t.Context(), asked); err == nil || time.Since(asked) > 0 {
+			t.Errorf("without proofs, a query gets %v after %v", err, time.Since(asked))
+		}
+	})
+}
