@@ -18,11 +18,13 @@ import (
 	netrpc "net/rpc"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 	"time"
 
 	"github.com/ethereum/go-ethereum/log"
 
+	"github.com/keelhaul/keelhaul/engine/damage"
 	"github.com/keelhaul/keelhaul/engine/execution"
 	"github.com/keelhaul/keelhaul/engine/pruning"
 	"github.com/keelhaul/keelhaul/engine/statecopy"
@@ -37,7 +39,15 @@ func main() {
 	dir := flag.String("datadir", "", "the directory that `keelhaul engine` has prepared")
 	var listen netip.AddrPort
 	flag.TextVar(&listen, "listen", listen, "the address of the Engine API")
+	onlyChecks := flag.Bool("check", false, "only read the whole database, and fail if it is damaged")
 	flag.Parse()
+	if *onlyChecks {
+		if err := damage.CheckAll(filepath.Join(*dir, databaseDir)); err != nil {
+			fmt.Fprintln(os.Stderr, "keelhaul-engine:", err)
+			os.Exit(1)
+		}
+		return
+	}
 	heap.Configure(heap.Settings{GarbageBytes: garbageBytes})
 	// With warnings, the library logs each call that reverts, with a reason of any length.
 	log.SetDefault(log.NewLogger(withoutFreezerErrors{log.NewTerminalHandlerWithLevel(os.Stderr, slog.LevelError, false)}))

@@ -101,7 +101,7 @@ func (d *Departure) execute(ctx context.Context, copied, dir string, h history) 
 	if lacksFirstState || blocks.CompleteFrom(last.Number) > 1 {
 		old, err := d.oldEngine()
 		if err == nil && old != "" {
-			err = copyEngine(old, dir)
+			err = d.adoptEngine(ctx, old, dir)
 		}
 		if err != nil {
 			return result, err

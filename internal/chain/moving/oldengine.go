@@ -2,10 +2,12 @@ package moving
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 
@@ -32,6 +34,20 @@ func (d *Departure) oldEngine() (string, error) {
 		return "", nil
 	}
 	return dir, err
+}
+
+// adoptEngine copies an engine's database, and has all of the copy read. An engine finds damage only where it reads.
+func (d *Departure) adoptEngine(ctx context.Context, from, to string) error {
+	if err := copyEngine(from, to); err != nil {
+		return err
+	}
+	output, err := exec.CommandContext(ctx, d.Program, "--datadir", to, "--check").CombinedOutput()
+	if err == nil || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	reason, _, _ := bytes.Cut(output, []byte("\n"))
+	return fmt.Errorf("%s is damaged (%w: %.200s); take the other node's directories, or move it away, and leave without the receipts and "+
+		"logs from before the last copy of the state", from, err, reason)
 }
 
 // copyEngine copies an engine's database as a crash would leave it. An engine may outlive its node, and then seldom writes.
