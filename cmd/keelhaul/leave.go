@@ -4,7 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"net"
+	"syscall"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -13,7 +14,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain/moving"
 	"github.com/keelhaul/keelhaul/internal/chain/store"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
-	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -82,12 +82,20 @@ func (c leavingChain) lastFinal(ctx context.Context) (blockstore.ID, error) {
 	return id, err
 }
 
-// checkStopped fails if a node runs that could make a further block final.
+// checkStopped fails if a node may run that could make a further block final. Only a refused connection shows that it does not,
+// since a node that hangs, or is cut off, may go on later.
 func (c leavingChain) checkStopped(ctx context.Context) error {
-	nodes, watch := c.network.Of(config.ChainRole), monitor.New(c.network, 2*time.Second)
-	isRunning := func(node config.Node) bool { return node.ChainName() == c.Name && watch.IsRunning(ctx, node) }
-	if i := slices.IndexFunc(nodes, isRunning); i >= 0 && !c.HasLeft() {
-		return fmt.Errorf("%s still runs: %w", nodes[i].Name, moving.ErrBehind)
+	for _, node := range c.network.Of(config.ChainRole) {
+		if node.ChainName() != c.Name || c.HasLeft() {
+			continue
+		}
+		conn, err := (&net.Dialer{Timeout: finalBlockTimeout}).DialContext(ctx, "tcp", node.HTTP)
+		if err == nil {
+			return errors.Join(fmt.Errorf("%s still runs: %w", node.Name, moving.ErrBehind), conn.Close())
+		}
+		if !errors.Is(err, syscall.ECONNREFUSED) {
+			return fmt.Errorf("%s may still run (%v), and then %w", node.Name, err, moving.ErrBehind)
+		}
 	}
 	return nil
 }

@@ -1,9 +1,15 @@
 package main
 
 import (
+	"errors"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/chain/moving"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 )
 
 func TestNoChainJoinsBeforeTheTimeOfItsLastBlock(t *testing.T) {
@@ -15,4 +21,15 @@ func TestNoChainJoinsBeforeTheTimeOfItsLastBlock(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestNoChainLeavesWhileANodeHangs(t *testing.T) {
+	hanging, err := net.Listen("tcp", "127.0.0.1:0")
+	rulestest.Must(t, err)
+	defer hanging.Close()
+	network := &config.Network{Genesis: rulestest.SmallGenesis()}
+	network.Nodes = []config.Node{{Name: "ferrow.standby", Role: config.ChainRole, HTTP: hanging.Addr().String()}}
+	if err := (leavingChain{network, &network.Genesis.Chains[0]}).checkStopped(t.Context()); !errors.Is(err, moving.ErrBehind) {
+		t.Errorf("the check ends with %v", err)
+	}
 }
