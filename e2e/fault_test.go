@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/big"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -146,12 +147,22 @@ func admitAsQuayLags(t *testing.T, network *harness.Network, g *gateway, r reque
 	return heal
 }
 
-// promiseAsQuayLags is admitAsQuayLags, and returns the receipt once Quay has sealed the block without the second leg.
+// promiseAsQuayLags is admitAsQuayLags, and returns the receipt once Quay has sealed the block without the second leg. A client
+// that waits for the delivery must get no receipt, and be told that the promise has broken (G22).
 func promiseAsQuayLags(
 	t *testing.T, network *harness.Network, g *gateway, r request,
 ) (receipt *promise.Receipt, heal func()) {
 	heal = admitAsQuayLags(t, network, g, r)
-	receipt = g.awaitAnswer(t, r.delivered(), noRefusal)
+	harness.Eventually(t, "a client that waits for the delivery hears of the miss", func() error {
+		answers, err := g.post(r.delivered())
+		if err != nil {
+			return err
+		}
+		check(t, expect(answers[0].Result == nil, "a receipt came as delivered, although Quay lacks its leg"))
+		check(t, expect(answers[0].reason() != "promise_broken", "the leg on Ferrow is taken for missed"))
+		return expect(strings.Contains(answers[0].Error.Message, "has broken"), "%w", answers[0].Error)
+	})
+	receipt = g.awaitAnswer(t, r, noRefusal)
 	harness.Eventually(t, "the promised block of Quay seals", func() error {
 		sealed := lastSealed(t, network, quay)
 		return expect(sealed >= receipt.Promise.Legs[1].BlockNumber, "the last block is %d", sealed)

@@ -13,4 +13,5 @@
   `outcome_unknown`, with a message that says so.
 - **Cost:** Nothing for a delivery before its block is due. A later one takes a read for each leg and one of the verdict, and up
   to 0.5 s more while the oracles are silent.
-- **Test:** `TestAReceiptComesAsDeliveredOnlyIfItsChainsHaveTheLegs`.
+- **Test:** `TestAReceiptComesAsDeliveredOnlyIfItsChainsHaveTheLegs`. `TestALagBreaksABundleAndItIsPaidOnce` and
+  `TestALaggingAndAHaltedChainHarmNoOther` had relied on the bug to get their receipt. They now demand that none comes as delivered.

@@ -373,3 +373,19 @@ func TestATrialThatMeetsARestartIsMadeAgain(t *testing.T) {
 		g.wantSent("at an outage that is no restart", failed)
 	})
 }
+
+func TestATrialThatCouldNotRunIsRepeatedOnceIfTheBookHasNoOtherObjection(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.isDown.Store(true)
+		tried := g.send(call{isTried: true})
+		for _, when := range []string{"at first", "once more"} {
+			g.pass(restartPoll)
+			g.wantSent(when, tried)
+			g.answer(tried, protocol.Outcome{Refusal: refusal.WouldRevert})
+		}
+		if !errors.Is(g.answers[tried], refusal.Unavailable) {
+			t.Errorf("it got %v", g.answers[tried])
+		}
+		g.wantEmpty()
+	})
+}

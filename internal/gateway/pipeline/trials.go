@@ -67,6 +67,8 @@ type trials struct {
 	watches []protocol.Watch
 	// failure is why the last trial has failed.
 	failure error
+	// hasHadSecondChance is set once a trial that could not be made has been repeated.
+	hasHadSecondChance bool
 }
 
 // trialsOf returns nil for a request that has no leg on an EVM chain.
@@ -246,9 +248,10 @@ func (q *Pipeline) tryThroughRestarts(r *Request) (*protocol.Trial, error) {
 		// A trial that runs out of time still goes to the book.
 		ctx, cancel := context.WithDeadline(r.Ctx, r.Limits().SendBy.Add(-lastAttempt/5))
 		trial, failure := q.host.Try(ctx, r, r.trials.plan)
+		hasTimeLeft := ctx.Err() == nil
 		cancel()
 		since := began
-		if errors.Is(failure, refusal.Unavailable) {
+		if hasTimeLeft && errors.Is(failure, refusal.Unavailable) {
 			time.Sleep(restartPoll)
 			since = began.Add(-maxHold)
 		}
@@ -280,6 +283,9 @@ func (q *Pipeline) holdsForRestart(r *Request, since time.Time, wait time.Durati
 func (q *Pipeline) settleTrial(now time.Time, r *Request, outcome *protocol.Outcome) (isRetried bool) {
 	t := r.trials
 	switch {
+	case outcome.Refusal == refusal.WouldRevert && errors.Is(t.failure, refusal.Unavailable) && !t.hasHadSecondChance:
+		// The book finds the nonces and funds right. So the legs may have failed to run for want of a request that it has just admitted.
+		t.hasHadSecondChance, isRetried = true, true
 	case outcome.Refusal != refusal.Contended || r.UnlessRepeat != nil:
 	case r.state == inBook: // The wait has outdated the trial, and says nothing of how busy the chains are.
 		t.watches, isRetried = nil, true
@@ -291,7 +297,10 @@ func (q *Pipeline) settleTrial(now time.Time, r *Request, outcome *protocol.Outc
 		q.leaveLines(now, r)
 		return false
 	}
-	t.plan.Blocks[int(outcome.Chain)], t.plan.IsRetry = outcome.OpenBlock(), true
+	if outcome.Refusal == refusal.Contended {
+		t.plan.Blocks[int(outcome.Chain)] = outcome.OpenBlock()
+	}
+	t.plan.IsRetry = true
 	q.seekTrial(now, r)
 	return true
 }
