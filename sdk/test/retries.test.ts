@@ -58,7 +58,7 @@ describe('unknown outcomes', { concurrency: true }, () => {
         keelhaul_promise: scripted(...answers),
         eth_getTransactionCount: scripted(finalNonce),
         eth_getTransactionReceipt: scripted(included),
-        eth_getBlockByNumber: scripted({ number: 0n }),
+        eth_getBlockByNumber: scripted({ number: 0n, timestamp: 0n }),
       })
       await assert.rejects(keelhaul.promise({ txs }), { reason })
     })
