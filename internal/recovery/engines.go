@@ -55,7 +55,7 @@ func (p *Plan) keepEngines() error {
 		if !c.IsEVM() {
 			continue
 		}
-		genesis, isKept := evm.GenesisFile(p.rules(), chain), false
+		genesis, isKept, isDated := evm.GenesisFile(p.rules(), chain), false, false
 		for _, node := range p.next.Of(config.ChainRole) {
 			isOther := func(e engineDir) bool { return e.node != node.Name || !bytes.Equal(e.genesis, genesis) }
 			dirs := slices.DeleteFunc(slices.Clone(p.record.engines), isOther)
@@ -67,6 +67,7 @@ func (p *Plan) keepEngines() error {
 				return err
 			} else if dir != "" {
 				p.engines[node.Name], isKept = dir, true
+				isDated = isDated || slices.ContainsFunc(dirs, func(e engineDir) bool { return e.path == dir && e.hasNode })
 				p.term("gives %s a copy of the engine in %s", node.Name, dir)
 			}
 		}
@@ -75,6 +76,9 @@ func (p *Plan) keepEngines() error {
 		case first <= 1:
 		case !isKept:
 			p.loss("the blocks, receipts and logs of %s before block %d, unless one of its engines still has its directory; leave that in place", c.Name, first)
+		case !isDated:
+			p.loss("the blocks, receipts and logs of %s before block %d, if the engine that is named below is an old copy; leave such a one "+
+				"out with --without", c.Name, first)
 		case goesBack:
 			p.loss("the blocks, receipts and logs of %s before block %d, if its engines cannot go back as far as the chain does", c.Name, first)
 		}
