@@ -48,12 +48,12 @@ export function blockOf(pool: EndpointPool, chain: string, hash: Hash): Promise<
  */
 export async function hasHistorySince(pool: EndpointPool, use: NonceUse, sinceMs: number): Promise<boolean> {
   const path = `chain/${use.chain}`
-  const read = (earliest: { number: Hex; timestamp: Hex }) => ({
-    isFirst: parseQuantity(earliest.number) <= 1n,
-    reachesBack: Number(parseQuantity(earliest.timestamp)) * 1000 + clockMarginMs <= sinceMs,
-  })
+  const read = (earliest: { number: Hex; timestamp: Hex }) => {
+    const isFirst = parseQuantity(earliest.number) <= 1n
+    return { isFirst, reachesBack: (isFirst && !use.mayBeBrought) || Number(parseQuantity(earliest.timestamp)) * 1000 + clockMarginMs <= sinceMs }
+  }
   const { isFirst, reachesBack } = await pool.call({ name: 'eth_getBlockByNumber', path }, read, 'earliest', false)
-  if (reachesBack || !isFirst || !use.mayBeBrought) return reachesBack || isFirst
+  if (reachesBack || !isFirst) return reachesBack
   try {
     return await pool.call({ name: 'eth_getTransactionCount', path }, (first) => parseQuantity(first) <= use.nonce, use.sender, '0x0')
   } catch (error) {
