@@ -52,6 +52,7 @@ These are as the manual says, and may still surprise:
 
 - A new process sent saved bundles without their blocks. One that had a promise never read as unpaid: it got its receipt after 2 s,
   and `already_included` or `unavailable` after 150 s. One that was still waiting got `bundle_required`, and was then promised.
+  Since release 7 it gets `unavailable` (`TestASavedBundleThatWaitsIsNotRefusedForItsLostTerms`).
 - `maxBlocksAhead` of 1 or 2 sometimes gets `expired` on a calm network: 5 requests in 15 s, each with a leg on the chain of 200 ms.
 - A successor ends all late claims. 39 hidden, broken receipts that its predecessor would have paid got `claim_expired`.
 
