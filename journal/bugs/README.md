@@ -768,7 +768,7 @@ The command removes the last three from a bug that is no longer open.
 | 1558 | [A binding is ignored until release 3 is in force](1558-a-binding-is-ignored-until-release-3-is.md) | fixed |
 | 1559 | [A promise that was pruned looked like none](1559-pruned-promise-reads-null.md) | fixed |
 | 1562 | [`keelhaul send` left its bundles unbound](1562-send-leaves-bundles-unbound.md) | fixed |
-| 1563 | [The sequencers take an EVM chain's credits on trust](1563-evm-credits-are-taken-on-trust.md) | open |
+| 1563 | [The sequencers take an EVM chain's credits on trust](1563-evm-credits-are-taken-on-trust.md) | partly fixed |
 | 1565 | [A promise is broken and paid, and its transaction lands afterwards](1565-broken-promise-may-still-land.md) | limit |
 | 1568 | [A receipt could not be fetched again while its signer was down](1568-receipt-needs-its-signer.md) | fixed |
 | 1569 | [A successor forgot pauses and `finish-upgrade`](1569-successor-forgets-pauses-and-the-release.md) | fixed |
@@ -1114,10 +1114,17 @@ The command removes the last three from a bug that is no longer open.
 | 3500 | [After a void position, past rewards are weighed by the wrong receipts](3500-past-rewards-take-the-wrong-receipts.md) | fixed |
 | 3501 | [A payout and a contract's payment do not count together](3501-a-payout-and-a-contracts-payment-do-not-count-together.md) | fixed |
 | 4000 | [An honored bound bundle is paid as a split](4000-kept-bundle-is-paid-as-a-split.md) | fixed |
+| 4001 | [One unreadable sector at an engine gives false balances, a false final block, and a chain that stays down](4001-unreadable-engine-sector-makes-false-block.md) | fixed |
 | 4002 | [An override lets a stolen key that has lapsed take all collateral](4002-override-revives-a-stolen-key.md) | fixed |
 | 4003 | [`replace` sends one party's leg of a bound swap alone](4003-replace-sends-half-of-a-swap.md) | fixed |
+| 4004 | [An archive standby that is stopped for two minutes throws its history away](4004-archive-loses-history-after-a-stop.md) | fixed |
 | 4005 | [A backup with a newly joined chain reports success, and `recover` makes no network from it](4005-backup-with-a-newly-joined-chain.md) | fixed |
+| 4006 | [After a recovery, an EVM chain's archive node deletes its history](4006-recovery-makes-an-archive-prune.md) | fixed |
 | 4007 | [A successor drops an EVM chain's blocks, receipts and logs, and its plan says that no block is lost](4007-successor-drops-receipts-and-logs.md) | fixed |
+| 4008 | [On a network with `--https`, `keelhaul leave` never hears settlement](4008-leave-never-hears-settlement-over-https.md) | fixed |
+| 4009 | [`keelhaul leave` takes blocks that are not final, so a withdrawal in them is lost on both sides](4009-leave-takes-blocks-that-are-not-final.md) | fixed |
+| 4010 | [`remove-chain` ends an EVM chain's contracts without `--abandon-contracts`](4010-removal-ends-contracts-unasked.md) | fixed |
+| 4011 | [`remove-chain` closes a joined chain with a payout on its way](4011-removal-strands-a-pending-payout.md) | fixed |
 | 4012 | [A team that sees an outage of the sequencers takes its surety's worth from the escrow](4012-team-farms-an-outage.md) | fixed |
 | 4013 | [A joined chain buys many times the penalties that its surety covers](4013-joined-surety-is-oversold.md) | fixed |
 | 4014 | [A joined chain's surety pays for promises that were honored](4014-surety-pays-for-kept-promises.md) | fixed |
@@ -1127,40 +1134,75 @@ The command removes the last three from a bug that is no longer open.
 | 4018 | [Once an archive has a gap, a wait for a verdict gives up on a lost receipt, and never claims it](4018-wait-gives-up-on-a-claimable-receipt.md) | fixed |
 | 4019 | [A new group drops the members' `record-roots`, and so ends the late claims before an archive's gap](4019-new-group-drops-the-roots.md) | fixed |
 | 4020 | [`recover apply --out` leaves a joined chain's state out of the new configuration](4020-recovered-config-lacks-imports.md) | fixed |
+| 4021 | [An archive that is added to a running chain lacks the blocks that the chain still has](4021-added-archive-lacks-the-history.md) | fixed |
+| 4022 | [The archive of a chain that has joined with a state loses its history with its engine's disk](4022-joined-archive-is-not-executed-again.md) | fixed |
+| 4023 | [`keelhaul leave` drops the blocks, receipts and logs of a joined chain that has pruned nothing](4023-leave-drops-history.md) | fixed |
+| 4024 | [One start of geth without `--state.scheme hash` takes a departed chain back to block 0](4024-stock-geth-rewinds-a-departed-chain.md) | fixed |
+| 4025 | [A chain that leaves never gets the fees of its last block](4025-leave-keeps-the-last-fees.md) | fixed |
 | 4026 | [An EVM chain pays its fees to the replaced operator's key](4026-evm-chain-pays-the-old-operator.md) | fixed |
+| 4027 | [Release 5's `admin pause` erases the new operator from `notes.json`](4027-old-tool-erases-the-operator.md) | fixed |
+| 4028 | [After the upgrade, release 5's `remove-chain` ends an EVM chain's contracts without `--abandon-contracts`](4028-old-tool-ends-contracts.md) | fixed |
 | 4029 | [A receipt came as delivered although its chain never had the leg](4029-delivered-without-its-leg.md) | fixed |
+| 4030 | [With a cut or unreadable file at the engine, a final payment is said to have missed its block](4030-cut-engine-file-denies-final-transactions.md) | fixed |
+| 4031 | [An archive whose engine has started from a copy denies final transactions](4031-archive-denies-final-transactions.md) | fixed |
+| 4032 | [The members' index of pruned transactions wears out, so a chain that loses its disk denies final transactions](4032-members-index-wears-out.md) | fixed |
 | 4033 | [The repeat of a withdrawal is refused, although the withdrawal is made](4033-repeated-withdrawal-refused-but-made.md) | fixed |
 | 4034 | [The wait for a withdrawal ends in a refusal while its chain is away, and the withdrawal is credited](4034-withdrawal-wait-fails-in-an-outage.md) | fixed |
 | 4035 | [Two equal withdrawals are confirmed, and one is made](4035-two-equal-withdrawals-confirmed-one-made.md) | fixed |
 | 4036 | [A withdrawal is promised with a penalty of 0, and `keelhaul withdraw` then fails](4036-withdrawal-has-a-penalty-of-zero.md) | fixed |
 | 4037 | [During an upgrade, a payment that is made ends in `malformed`](4037-old-gateway-calls-a-promised-request-malformed.md) | fixed |
+| 4038 | [A payment that landed just before its chain joined is said to be replaced](4038-payment-before-join-called-replaced.md) | fixed |
 | 4039 | [A request with `mustSucceed` overtook a waiting request of its own batch](4039-must-succeed-overtakes-a-waiting-request.md) | fixed |
 | 4040 | [A request with `mustSucceed` was told `insufficient_funds`, although a promised credit covered it](4040-must-succeed-is-told-insufficient-funds.md) | fixed |
+| 4041 | [After an interrupted removal, `remove-chain --keeps-state` moves the balances, and says that it has moved none](4041-keeps-state-moves-staged-balances.md) | fixed |
+| 4042 | [A second `recover apply --dir` ignores `--operator`, and says "Done"](4042-rerun-ignores-its-choices.md) | fixed |
+| 4043 | [After one engine of two is rebuilt, `eth_getLogs` from `earliest` succeeds without the older events](4043-earliest-skips-events.md) | fixed |
 | 4044 | [`keelhaul results --from-block 0` skips every earlier result, and calls their blocks final](4044-results-from-block-zero-skips-all-history.md) | fixed |
 | 4045 | [One wrong call makes the valid payments of its batch run out of gas](4045-one-bad-call-spoils-its-batch.md) | fixed |
 | 4046 | [A payment to a contract that the same client has just created is signed with 21,000 gas, and fails](4046-payment-to-a-new-contract-runs-out-of-gas.md) | fixed |
+| 4047 | [For 320 ms of each slot, `pending` ran in a block that had closed](4047-pending-runs-in-a-closed-block.md) | fixed |
+| 4048 | [An estimate with `"data": null` or `"input": null` runs at `latest`, and not at `pending`](4048-estimate-with-null-data.md) | fixed |
 | 4049 | [A large bundle with `mustSucceed` was never served](4049-large-bundle-with-must-succeed.md) | fixed |
 | 4050 | [The two ways to read one verdict disagree on what was paid](4050-verdict-stream-says-nothing-was-paid.md) | fixed |
 | 4051 | [The claim of a receipt from an archive's gap is told to repeat itself for ever](4051-claim-in-an-archives-gap-never-ends.md) | fixed |
 | 4052 | [On a joined chain, stray own ether makes the clients refuse every withdrawal](4052-stray-own-ether-blocks-withdrawals.md) | fixed |
+| 4053 | [`follow chain` says that a contract with 100 ether "has at most 0 wei"](4053-follow-says-brought-contract-is-empty.md) | fixed |
+| 4054 | [`status` says that all is well while oracles cannot reach members, or members cannot reach oracles](4054-status-green-though-http-links-are-cut.md) | fixed |
+| 4055 | [Once an EVM chain of over 90,000 blocks prunes, it answers null for block 0](4055-old-chain-denies-block-0.md) | fixed |
 | 4056 | [A nonce that a final block had used got `sender_recovering`, after 5 s](4056-spent-nonce-is-told-sender-recovering.md) | fixed |
 | 4057 | [`mustSucceed` for the next block got `too_early`, with false advice](4057-must-succeed-for-the-next-block.md) | fixed |
+| 4058 | [The repeat of an interrupted `add-chain` fails, and says that the chain's ID is taken](4058-repeated-add-chain-fails.md) | fixed |
+| 4059 | [One client's reads of a large receipt exhaust the engine, and break other users' promises](4059-receipt-reads-exhaust-the-engine.md) | fixed |
+| 4060 | [One address that reads ordinary receipts gets half of a busy EVM chain's requests refused](4060-reading-receipts-stops-a-busy-chain.md) | fixed |
 | 4061 | [A replica's restart beside one with a hung disk, or a one-way cut, stops all service](4061-restart-beside-a-hung-disk.md) | fixed |
+| 4062 | [A second successor gives the operator's role back to the key that `--operator` had replaced](4062-second-successor-returns-to-a-replaced-operator.md) | fixed |
+| 4063 | [One change of a signer by release 5's tool stops every contract from following the keys](4063-old-tool-stops-contracts-from-following-keys.md) | fixed |
+| 4064 | [An added chain that has lost its disk keeps the whole network down after a recovery](4064-added-chain-without-its-disk.md) | fixed |
 | 4065 | [A replica deletes its intact anchor if `flock` fails for any reason](4065-anchor-is-deleted-if-it-cannot-be-locked.md) | fixed |
+| 4066 | [After `keelhaul leave`, the printed geth command never makes a block](4066-left-chain-never-makes-a-block.md) | fixed |
 | 4067 | [A request that gets `unauthorized_beneficiary` after a lost attempt stays unknown for ever](4067-refused-request-stays-unknown-for-ever.md) | fixed |
 | 4068 | [On a slow link, the stream of results never gives a result, nor an error](4068-results-stream-hangs-on-a-slow-link.md) | fixed |
+| 4069 | [On a host with 50 nodes or more, an EVM chain's engine gets the port of another node, and dies without naming the cause](4069-engine-gets-another-nodes-port.md) | fixed |
 | 4070 | [A busy EVM block does not wait for its legs, so a short outage breaks a promise](4070-a-busy-evm-block-does-not-wait.md) | open |
 | 4071 | [While the sequencers are away, a slow chain breaks receipts that were delivered](4071-a-slow-chain-seals-too-late.md) | open |
 | 4072 | [In overload, requests with `mustSucceed` were not shed, and almost none was served](4072-must-succeed-collapses-in-overload.md) | fixed |
 | 4073 | [After one chain breaks a full block of promises, the stream of verdicts stands still for all chains](4073-many-broken-promises-stall-the-verdicts.md) | fixed |
+| 4074 | [An override that is signed late ends a log that serves](4074-late-signature-overrides-a-serving-log.md) | fixed |
 | 4075 | [After a change of a signing key, a bridge can never credit the deposits that it has not presented yet](4075-key-change-strands-final-deposits.md) | fixed |
 | 4076 | [A member on an empty disk never gets the roots of pruned blocks](4076-replaced-members-lose-the-roots.md) | fixed |
+| 4077 | [A flipped bit at an engine fails reads for good, and no status says so](4077-engine-damage-is-not-reported.md) | fixed |
 | 4078 | [An oracle never rebuilds a part of its index that has an unreadable sector](4078-unreadable-index-is-never-rebuilt.md) | fixed |
 | 4079 | [`keelhaul pack` ships a successor's EVM chain without its engine](4079-successor-is-packed-without-an-engine.md) | fixed |
+| 4080 | [A successor reopens a chain that was paused while settlement was down](4080-successor-drops-an-unconfirmed-pause.md) | fixed |
 | 4081 | [A request with `mustSucceed` that waited for its delivery got the next request refused](4081-must-succeed-with-delivery-refuses-the-next-request.md) | fixed |
 | 4082 | [After a stall, a request that waited was answered and admitted later than its limit](4082-a-wait-after-a-stall-was-too-long.md) | fixed |
 | 4083 | [At the early URL, ethers failed on the payment that followed an awaited receipt](4083-ethers-cannot-send-twice-at-the-early-url.md) | fixed |
+| 4084 | [A joined chain lacks a usual contract for good if somebody has sent 1 wei to its address](4084-one-wei-keeps-a-usual-contract-out.md) | fixed |
+| 4085 | [One wei at the address of Keelhaul's fee vault keeps a chain from ever joining](4085-one-wei-stops-the-import.md) | fixed |
+| 4086 | [Time runs backwards on a joined chain whose old blocks were ahead of the clock](4086-time-runs-backwards-on-a-joined-chain.md) | fixed |
+| 4087 | [No outsider can check the execution of a chain that has joined with a state](4087-nobody-can-check-a-joined-chain.md) | fixed |
 | 4088 | [A signer that has `eth_signTypedData` is never asked for it](4088-signer-is-never-asked-by-its-own-name.md) | fixed |
+| 4089 | [A pruned block of an EVM chain does not get the code 4444](4089-pruned-evm-block-lacks-4444.md) | fixed |
 | 4090 | [`keelhaul up --evm` makes no EVM chain for a reader of the README](4090-up-ignores-evm-on-an-old-network.md) | fixed |
 | 4091 | [`report-split` refuses the terms that `send` prints for it](4091-report-split-refuses-the-terms-of-send.md) | fixed |
 | 4092 | [The example bridge does not compile with the Solidity that the README names](4092-bridge-does-not-compile-with-the-named-solidity.md) | fixed |
@@ -1169,11 +1211,15 @@ The command removes the last three from a bug that is no longer open.
 | 4102 | [One address's look-ups cost one sequencer up to 0.4 cores](4102-look-ups-cost-a-sequencer-too-much.md) | fixed |
 | 4103 | [After a one-way cut of a sequencer at full load, up to half of the requests are refused for 8 to 14 s](4103-refusals-after-a-one-way-cut.md) | open |
 | 4104 | [In a flood, the rate that is served swings, and answers take up to 7 s](4104-the-rate-swings-in-a-flood.md) | open |
+| 4105 | [All chains refused everything as `chain_lagging`, and no node said why](4105-closed-chains-name-no-cause.md) | fixed |
 | 4106 | [Clients do not spread over the healthy gateways](4106-clients-move-in-a-herd.md) | open |
 | 4107 | [A plain request behind one with `mustSucceed` got `overloaded` from an idle gateway](4107-a-request-behind-a-trial-was-overloaded.md) | fixed |
 | 4108 | [With 70,000 broken promises, the bench gives up reading the balances](4108-the-bench-gives-up-on-many-balances.md) | fixed |
 | 4109 | [Above the full load, one shared disk stalls every log](4109-one-disk-stalls-every-log.md) | open |
 | 4110 | [At full load, receipts pause for 216 ms with no fault](4110-a-pause-outside-the-leader.md) | open |
+| 4200 | [While one chain was down, look-ups and lists of open promises failed for all chains](4200-one-dead-chain-stops-look-ups-for-all.md) | fixed |
+| 4201 | [When settlement's leader fell silent, reads of verdicts were refused long before their 3 s](4201-silent-settlement-leader-fails-verdict-reads.md) | fixed |
+| 4220 | [One void position ends everybody's subscription to `transactionReceipts` on a simulated chain](4220-void-position-ends-subscription.md) | fixed |
 | 4221 | [After an unknown outcome, a pipeline lands step 2 without step 1, and after step 3](4221-pipeline-lands-a-later-step-first.md) | fixed |
 | 4222 | [The SDK's `replace` counts `expiresInMs` from after its first network call](4222-replace-outlives-its-expiry.md) | fixed |
 | 4223 | [A request with `waitFor: "delivered"` leaves an earlier payment on a healthy chain without its receipt](4223-delivered-request-holds-up-its-batch.md) | fixed |
@@ -1184,13 +1230,42 @@ The command removes the last three from a bug that is no longer open.
 | 4228 | [On a chain with long slots, a request is admitted long after the documented 16 s](4228-long-slots-outlast-the-documented-end.md) | fixed |
 | 4229 | [After a chain's removal, its landed and its missed transactions "may still land", for ever](4229-removed-chain-leaves-fates-open.md) | fixed |
 | 4230 | [At the early URL, a receipt turned null again while the sequencers stalled](4230-early-receipt-turns-null-again.md) | fixed |
-| 4239 | [Four small faults of the clients](4239-small-faults-of-the-clients.md) | fixed |
+| 4239 | [Five small faults of the clients](4239-small-faults-of-the-clients.md) | fixed |
 | 4240 | [A leader writes a field that the sequencers of release 6 cannot read](4240-a-new-field-under-old-rules.md) | fixed |
 | 4241 | [A record of release 6 is judged differently](4241-a-record-of-release-6-is-judged-differently.md) | fixed |
+| 4242 | [A successor lets a chain's withdrawals go on, although the operator had set its cap to 0](4242-successor-renews-a-stopped-cap.md) | fixed |
+| 4243 | [A successor accepts the certificate that `remove-chain` has revoked](4243-successor-accepts-a-revoked-certificate.md) | fixed |
+| 4244 | [No network can be recovered after the removal of a founding chain whose name has a capital or an underscore](4244-no-recovery-with-a-capital-in-a-name.md) | fixed |
+| 4245 | [No backup can be made while the first member is cut off from the network](4245-no-backup-while-the-first-member-is-cut-off.md) | fixed |
+| 4246 | [A new group that is given an old backup says `lost` of blocks that were pruned](4246-old-backup-turns-pruned-into-lost.md) | fixed |
+| 4247 | [A new group takes back a block that wallets were given, with no flag](4247-new-group-takes-back-a-shown-block.md) | fixed |
 | 4248 | [One unreadable sector of an anchor stops a replica at every start](4248-an-unreadable-anchor-stops-its-replica.md) | fixed |
+| 4249 | [With a configuration from before a succession, the plan passes over the successor's backups without a word](4249-plan-passes-over-the-successors-backups.md) | fixed |
+| 4250 | [`recover apply --out` fails if `keys` is a symbolic link](4250-recover-fails-on-a-linked-directory.md) | fixed |
 | 4251 | [A sequencer that goes back to release 6 decides differently](4251-a-new-state-in-old-checkpoints.md) | fixed |
+| 4260 | [In an outage, a joined chain's misses are repaid by another joined chain's surety](4260-joined-chain-bills-another-in-an-outage.md) | fixed |
+| 4261 | [A team sees a cut before the leader does](4261-team-sees-a-cut-before-the-leader.md) | partly fixed |
+| 4262 | [Both clients quote wrongly for a bundle of a joined chain and a chain with a surety](4262-quotes-count-own-ether.md) | partly fixed |
+| 4263 | [A rolling upgrade refuses requests on chains with a surety](4263-rolling-upgrade-closes-a-chain-with-a-surety.md) | fixed |
+| 4264 | [A surety that a former operator pays goes to the present one](4264-former-operators-own-surety-is-passed-on.md) | fixed |
+| 4265 | [Before `finish-upgrade`, a refused claim strands a withdrawal](4265-refused-claim-strands-a-withdrawal.md) | fixed |
+| 4266 | [A silent member keeps a cut chain from its legs](4266-silent-member-defeats-the-early-relay.md) | fixed |
+| 4275 | [`replace` still sends one side of a bound swap alone, if that side has two legs](4275-replace-sends-two-legs-of-a-swap-alone.md) | fixed |
+| 4276 | [A withdrawal's repeat in a new process ends in a refusal, and the withdrawal is made](4276-withdrawal-repeat-with-tag-refused-but-made.md) | fixed |
+| 4277 | [With `keelhaulTransport`, two equal payments are both confirmed, and one is made](4277-transport-confirms-two-payments-one-made.md) | fixed |
+| 4278 | [In the SDK, a promised payment that waits for its delivery ends in another call's error](4278-delivered-payment-ends-in-a-neighbours-error.md) | fixed |
+| 4279 | [A payment behind a waiting request with `mustSucceed` could be neither found nor cancelled](4279-a-request-behind-a-waiting-trial-was-unseen.md) | fixed |
+| 4280 | [A bundle that outbid a waiting request with `mustSucceed` was overtaken by its sender's next payment](4280-a-passing-request-was-overtaken.md) | fixed |
+| 4281 | [A planned restart of an EVM chain's node refused requests with `mustSucceed`](4281-a-restart-refused-requests-with-must-succeed.md) | fixed |
+| 4282 | [A request with `mustSucceed` got `unavailable` just as its sender's earlier request left its wait](4282-a-trial-failed-for-a-request-just-admitted.md) | fixed |
 | 4300 | [Once all replicas have restarted and pruned their logs, a witness of lost promises goes unheard](4300-a-late-witness-is-not-compared.md) | fixed |
 | 4301 | [A rollup's block that is damaged in every copy is gone, although its bytes survive](4301-a-rollups-damaged-block-is-not-mended.md) | open |
+| 4302 | [Where settlement's blocks are quick, a proof that takes eight of them never counts](4302-a-slow-proof-never-counts.md) | fixed |
+| 4310 | [Two seconds of failed reads delete an engine's receipts and logs, although no byte was lost](4310-passing-read-errors-delete-receipts.md) | fixed |
+| 4311 | [A successor takes whichever copy of an engine it meets first](4311-successor-takes-an-old-engine.md) | fixed |
+| 4312 | [`leave` hands on an engine's damaged database unchecked, and reports success](4312-leave-hands-on-a-damaged-engine.md) | fixed |
+| 4313 | [`leave` takes a standby that does not answer for one that has stopped](4313-leave-takes-a-hung-node-for-stopped.md) | fixed |
+| 4350 | [Small faults of a chain's node, its engine and its copies](4350-small-faults-of-a-chains-node.md) | fixed |
 | 4376 | [A surety that the operator has paid returns to its replaced key](4376-surety-returns-to-a-replaced-operator.md) | fixed |
 
 <!-- end of generated -->
