@@ -3,13 +3,18 @@ package main
 import (
 	"errors"
 	"net"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/types"
+
 	"github.com/keelhaul/keelhaul/internal/chain/moving"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestNoChainJoinsBeforeTheTimeOfItsLastBlock(t *testing.T) {
@@ -32,4 +37,17 @@ func TestNoChainLeavesWhileANodeHangs(t *testing.T) {
 	if err := (leavingChain{network, &network.Genesis.Chains[0]}).checkStopped(t.Context()); !errors.Is(err, moving.ErrBehind) {
 		t.Errorf("the check ends with %v", err)
 	}
+}
+
+func TestNoStateIsImportedWithoutTheTimeOfItsLastBlock(t *testing.T) {
+	flags := importFlags{Import: filepath.Join(t.TempDir(), "dump"), StateRoot: types.EmptyRootHash}
+	if err := os.WriteFile(flags.Import, []byte(`{"root":"`+types.EmptyRootHash.Hex()+`"}`+"\n"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, 4086, func() error {
+		if brought, err := flags.read(true); err == nil && brought.LastTime == 0 {
+			return errors.New("the state is taken, although nothing tells whether its contracts will see time go back")
+		}
+		return nil
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // The chain may lack the legs of the last receipts, so the nonce that it holds proves nothing.
@@ -87,4 +88,15 @@ func TestANonceThatAFinalBlockHasUsedIsTooLowAlthoughTheNextIsInDoubt(t *testing
 	if answer.gist() != "nonce_too_low" || !answer.Error.Data.NonceUnknown {
 		t.Errorf("the answer is %s, with %+v", answer.gist(), answer.Error)
 	}
+}
+
+func TestAWalletsRepeatOfABrokenPromiseIsToldOfItsSpentNonceWhileItsChainIsAway(t *testing.T) {
+	s := past{verdict: "broken", isReplaced: true, refused: refusal.SenderRecovering, nonces: protocol.NoncesTaken, away: "ferrow"}.start(t)
+	answer := s.post("/chain/ferrow", "eth_sendRawTransaction", "["+quoted(oldTx)+"]")
+	knownbug.Expect(t, 4056, func() error {
+		if answer.gist() != "nonce_too_low" {
+			return fmt.Errorf("the answer is %s", answer.gist())
+		}
+		return nil
+	})
 }

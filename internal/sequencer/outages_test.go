@@ -91,3 +91,29 @@ func TestAReplicaThatCatchesUpTakesThatForNoOutage(t *testing.T) {
 		t.Error("a follower whose book is behind would close the chains with a surety once it leads")
 	}
 }
+
+// Members of release 6 do not answer while they elect a leader.
+func TestASuretyClosesNoChainInAFailoverOfMembersOfRelease6(t *testing.T) {
+	isOpenWith := func(surety *uint256.Int) bool {
+		r := newRig(t)
+		status := *r.settlement.Status()
+		status.Height, status.AskedMs = status.Height+1, uint64(r.now.UnixMilli())
+		status.Chains, status.Members = make([]protocol.ChainFinality, len(status.Chains)), &protocol.ReplicaList{Voters: []string{"a", "b", "c"}}
+		status.Chains[0].Surety = surety
+		r.Receive(r.now, "a", &status)
+		for range 2 * time.Second / timing.HeartbeatInterval {
+			r.run(timing.HeartbeatInterval)
+			r.answerPings()
+		}
+		return r.window(0).First > 0
+	}
+	if !isOpenWith(nil) {
+		t.Fatal("a chain without a surety has closed")
+	}
+	knownbug.Expect(t, 4400, func() error {
+		if !isOpenWith(uint256.NewInt(1e18)) {
+			return errors.New("after 2 s without the members, a chain with a surety gets no promise")
+		}
+		return nil
+	})
+}

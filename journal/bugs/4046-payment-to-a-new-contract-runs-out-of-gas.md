@@ -1,6 +1,8 @@
 # 4046. A payment to a contract that the same client has just created is signed with 21,000 gas, and fails
 
-- **State:** fixed
+- **State:** partly fixed
+- **Kind:** wrong answer
+- **Known issue:** If a contract's promised creation has not run within 250 ms, a payment to it is estimated at 84,000 gas, and fails if it needs more.
 - **Found by:** an independent check
 - **How it showed:** With legs that took 150 ms to reach their chain, 9 of 9 such payments ran out of gas.
 - **Cause:** The estimate of payments waited for no leg, and so looked for code in a state that lacked the promised creation.
@@ -10,3 +12,4 @@
   unused address waits 250 ms, and with its spare gas it does not count as a plain transfer for the reserve. The engine has a new
   method, so it is upgraded before its node.
 - **Test:** `TestAPaymentWhoseRecipientAPromisedLegMayCreateGetsGasToSpare`.
+  Its last step is expected to fail.

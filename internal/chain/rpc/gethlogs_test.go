@@ -34,6 +34,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/gethtest"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -256,6 +257,13 @@ func TestAPaymentWhoseRecipientAPromisedLegMayCreateGetsGasToSpare(t *testing.T)
 	behind := estimate(protocol.Cursor{Block: r.Sealed() + 1, Next: 1})
 	Want(t, "the gas for an unused address", behind[0].Gas, apitypes.UnestimatedGas)
 	Want(t, "the gas for one with a nonce", behind[1].Gas, 21_000)
+	knownbug.Expect(t, 4046, func() error {
+		const fourNewSlots = 21_000 + 4*22_100
+		if behind[0].Gas < fourNewSlots {
+			return errors.New("the payment runs out of gas if the promised leg creates a contract that fills four slots when it is paid")
+		}
+		return nil
+	})
 }
 
 func TestAnAccessListTellsHowItsCallFails(t *testing.T) {

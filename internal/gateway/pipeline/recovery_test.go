@@ -3,12 +3,16 @@ package pipeline
 import (
 	"context"
 	"errors"
+	"math/big"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/types"
+
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -129,5 +133,32 @@ func TestWhatAPollRoundLeavesGoesWithTheNextEvenIfNothingArrives(t *testing.T) {
 					count, len(passed), queue.passed, queue.freeWorkers)
 			}
 		})
+	}
+}
+
+func TestABadSignatureInAnyLegFailsItsOwnRequestAndNoOther(t *testing.T) {
+	chainID := genesis.Default(time.Now()).Chains[0].ChainID
+	good := txtest.Transfer(chainID, 0)
+	unsigned := types.NewTx(&types.DynamicFeeTx{
+		ChainID: good.ChainId(), To: good.To(), Gas: good.Gas(), GasFeeCap: good.GasFeeCap(),
+		R: big.NewInt(5), S: big.NewInt(1), // No point of the curve has this x, which only the recovery finds out.
+	})
+	all := [][]*types.Transaction{{good, good}, {good, unsigned}, {good}, {unsigned}, {good}}
+	var batch []*Request
+	for _, legs := range all {
+		terms := &protocol.Request{Kind: protocol.KindPromise, Txs: make([]ethtx.Tx, len(legs))}
+		for i, leg := range legs {
+			if err := terms.Txs[i].Parse(txtest.Raw(leg)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		batch = append(batch, NewRequest(t.Context(), terms))
+	}
+	recoverSenders(batch)
+	for i, r := range batch {
+		isBad := slices.Contains(all[i], unsigned)
+		if isBad != errors.Is(r.err, refusal.BadSignature) || !isBad && (r.err != nil || r.Terms.Txs[0].From != txtest.Sender) {
+			t.Errorf("request %d has the sender %s, and the error %v", i, r.Terms.Txs[0].From, r.err)
+		}
 	}
 }

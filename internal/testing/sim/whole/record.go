@@ -31,6 +31,10 @@ func (w *world) judgeRecord(final *outcome) {
 		if r.wasCalledBroken && !slices.ContainsFunc(final.promises, hasMissed) && !w.users.wasOverriddenSince(r.sent) {
 			w.judge.violate(validAnswers, "a request has no broken promise, and got %v", r.failures)
 		}
+		isBroken := func(p *judgedPromise) bool { return p.request.id == r.id && p.verdict.Status == "broken" }
+		if r.isNeverDelivered && !slices.ContainsFunc(final.promises, isBroken) && !w.users.wasOverriddenSince(r.sent) {
+			w.judge.violate(validAnswers, "the request of %v has no broken promise, and was refused its delivery for one", r.sent)
+		}
 	}
 	for _, s := range w.users.setbacks {
 		hasMissed := slices.ContainsFunc(s.receipt.Promise.Legs, func(leg promise.Leg) bool {
