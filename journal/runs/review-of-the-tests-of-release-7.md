@@ -17,6 +17,12 @@ may be looser than it reads.
 | The simulation of whole nodes | A user that was told that its promise had broken in part stopped waiting for the delivery, and nothing checked that word. A gateway could have said it of any honored promise. | The record must call that promise broken, unless an override came between, as for `promise_broken`. |
 | `TestEveryDocumentedBadRequest` | It and its neighbours recover senders with their own copy of the gateway's code, and so no longer check that code. | `TestABadSignatureInAnyLegFailsItsOwnRequestAndNoOther` runs the gateway's. |
 
+## A test that failed
+
+`TestASuretyRepaysItsChainsMissesAndNoOthers` failed at seed 0, with and without the changes above. Since the fix of bug 4029, a request that waits for the
+delivery gets `promise_broken` if every leg has missed, as the manual says. The simulated user repeated it for 53 s. It now asks without `waitFor`, as
+it did for a promise that has broken in part, and the record must bear the refusal out. No limit, timing or seed has changed. The check wrote this itself.
+
 ## What is looser, and stands
 
 Each follows from a fix, so the old form cannot pass.

@@ -18,7 +18,8 @@ const archiveAge = 80 * time.Second
 // askForPromise sends a request by either of the two methods that take one. Only eth_sendBundle names lastBlock, unless it is 0.
 func (u *users) askForPromise(r *request, gateway *node, lastBlock promise.BlockNumber) (receipt *promise.Receipt, err error) {
 	defer func() {
-		if err != nil && strings.Contains(err.Error(), "without waitFor gets the receipt") {
+		if err != nil && r.awaitsDelivery() &&
+			(refusalIn(err).Reason == "promise_broken" || strings.Contains(err.Error(), "without waitFor gets the receipt")) {
 			r.isNeverDelivered = true
 		}
 		if err == nil && r.awaitsDelivery() {

@@ -101,7 +101,7 @@ type request struct {
 	sent   moment
 	// wasCalledBroken is set if a wallet was told that its promise has broken.
 	wasCalledBroken bool
-	// isNeverDelivered is set once a gateway has said that the promise has broken in part, and to ask without waitFor.
+	// isNeverDelivered is set once a gateway has refused the delivery because the promise has broken. Its user then asks without waitFor.
 	isNeverDelivered bool
 	// hasExpired is set by the one refusal that speaks of all attempts.
 	hasExpired bool
