@@ -46,6 +46,8 @@ type peer struct {
 	// mayReplicateIn is the term in which the peer's barrier was committed, or in which its vote counted. The
 	// leader of that term may replicate to the peer even while the peer is suspect.
 	mayReplicateIn uint64
+	// mayCallElectionAt is the reading of Replica.clock from which this replica may again end its term for the peer's sake.
+	mayCallElectionAt time.Duration
 }
 
 func (r *Replica) peer(id uint64) *peer { return &r.peers[id-1] }

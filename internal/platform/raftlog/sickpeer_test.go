@@ -39,11 +39,13 @@ func TestARestartBesideAReplicaThatCannotAcknowledgeDoesNotStopService(t *testin
 				if !restartsLeader {
 					restarted = healthy[0]
 				}
-				s.cutPower(restarted)
-				s.start(restarted)
-				began := s.now
-				if s.mustServe(healthy...); s.now.Sub(began) > 18*siteElection {
-					t.Errorf("the healthy majority has served again only after %v", s.now.Sub(began))
+				for range 3 {
+					s.cutPower(restarted)
+					s.start(restarted)
+					began := s.now
+					if s.mustServe(healthy...); s.now.Sub(began) > 18*siteElection {
+						t.Errorf("the healthy majority has served again only after %v", s.now.Sub(began))
+					}
 				}
 			})
 		}

@@ -17,8 +17,8 @@ type (
 	Timing = leadership.Timing
 )
 
-// electionCallInterval is how seldom a leader ends its term so that intact voters can count. If their witnesses are away, only
-// a slow voter can elect it again, and it must then wait for that one to commit their barriers.
+// electionCallInterval is how seldom a leader ends its term for the same processes of intact voters. If their witnesses are away,
+// only a slow voter can elect it again, and it must then wait for that one to commit their barriers.
 const electionCallInterval = 30 * time.Second
 
 // timers is the state with which a replica carries out what package leadership decides.
@@ -33,8 +33,6 @@ type timers struct {
 	isCutOff     bool          // isCutOff is set while this replica leads and hears no majority.
 	stopping     bool          // stopping is set by PrepareToStop, and keeps the replica from campaigning.
 	unheard      bool          // unheard says that the leader does not receive this replica's messages.
-	// mayCallElectionAt is the reading of Replica.clock from which electionCallInterval allows another such end of a term.
-	mayCallElectionAt time.Duration
 }
 
 // Timing returns the replica's present Timing.
@@ -102,8 +100,7 @@ func (r *Replica) tickLeader(s raft.BasicStatus, passed time.Duration, isHeartbe
 	switch {
 	case endsTerm || r.missesFirstCommit():
 		r.stepDown()
-	case r.clock() >= r.mayCallElectionAt && !r.isCutOff && r.needsIntactVoters():
-		r.mayCallElectionAt = r.clock() + electionCallInterval
+	case !r.isCutOff && r.needsIntactVoters() && r.takeTurnToCallElection():
 		r.stepDown()
 	case s.LeadTransferee == raft.None:
 		r.makeWay(r.judge.Rule(passed, r.couldSucceed))
@@ -114,6 +111,16 @@ func (r *Replica) tickLeader(s raft.BasicStatus, passed time.Duration, isHeartbe
 		r.stepLocal(pb.MsgBeat)
 		r.processReady()
 	}
+}
+
+// takeTurnToCallElection reports whether electionCallInterval lets this leader end its term, and if so counts that as done.
+func (r *Replica) takeTurnToCallElection() (isDue bool) {
+	for i := range r.peers {
+		if p := &r.peers[i]; p.suspect && p.intact && r.clock() >= p.mayCallElectionAt {
+			isDue, p.mayCallElectionAt = true, r.clock()+electionCallInterval
+		}
+	}
+	return isDue
 }
 
 // stepDown ends this leader's term. Raft has no call for that, so it is given two checks of the quorum with no answer

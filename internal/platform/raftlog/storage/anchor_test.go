@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"os"
@@ -315,7 +316,7 @@ func (f badSectorsFile) ReadAt(p []byte, offset int64) (int, error) {
 func TestAnUnreadableSectorOfAnAnchorCostsNoMoreThanItsSlot(t *testing.T) {
 	for _, c := range []struct {
 		badSectors []int64
-		end        uint64 // 0 if the anchor is lost
+		end        uint64 // 0 if the start must fail, and leave the anchor as it is
 	}{{[]int64{2 * pageBytes, slotBytes + pageBytes}, 3}, {[]int64{0}, 3}, {[]int64{slotBytes}, 2}, {[]int64{0, slotBytes}, 0}} {
 		path := t.TempDir() + "/a"
 		a, err := openAnchor(disk.OS, path, "/data")
@@ -324,14 +325,17 @@ func TestAnUnreadableSectorOfAnAnchorCostsNoMoreThanItsSlot(t *testing.T) {
 			mustSucceed(t, a.write(Anchor{End: protocol.Basis{Index: index + 1, Term: 1}}))
 		}
 		mustSucceed(t, a.file.Close())
-		for _, fsys := range []disk.FS{&badSectorsFS{disk.OS, c.badSectors}, disk.OS} { // The sectors may become readable again.
+		for i, fsys := range []disk.FS{&badSectorsFS{disk.OS, c.badSectors}, disk.OS} { // The sectors may become readable again.
 			a, err := openAnchor(fsys, path, "/data")
+			if c.end == 0 && i == 0 {
+				if err == nil {
+					t.Fatal("a start goes on without its anchor")
+				}
+				continue
+			}
 			mustSucceed(t, err)
 			found := a.last.Anchor
-			if !found.IsLost {
-				mustSucceed(t, a.write(found))
-			}
-			if a.file.Close() != nil || found.End.Index != c.end || found.IsLost != (c.end == 0) {
+			if mustSucceed(t, errors.Join(a.write(found), a.file.Close())); found.End.Index != cmp.Or(c.end, 3) || found.IsLost {
 				t.Errorf("with the bad sectors %v, a start finds %+v", c.badSectors, found)
 			}
 		}

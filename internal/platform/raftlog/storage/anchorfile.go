@@ -72,9 +72,12 @@ func openAnchor(fsys disk.FS, path, dataDir string) (*anchorFile, error) {
 	isReadable, err := disk.ReadAround(a.file, stored, 0)
 	a.take(stored[:slotBytes])
 	a.take(stored[slotBytes:])
-	// An unreadable slot counts as a torn one. If there is no other, it must not come back later, with its higher Serial.
-	if err == nil && (isInUse || (!isReadable && a.last.Serial == 0)) {
+	switch {
+	case err != nil:
+	case isInUse:
 		err = a.replace(fsys)
+	case !isReadable && a.last.Serial == 0: // One unreadable slot counts as a torn one, but this fault may be the whole volume's, and pass.
+		err = fmt.Errorf("the disk cannot read the anchor %s; start again once it can, or if it never will, delete that file", path)
 	}
 	err = errors.Join(err, fsys.SyncDir(filepath.Dir(path)))
 	if err == nil && !a.last.Anchor.IsLost { // A process that died may have left it unsynced, and the next write takes the other.
@@ -86,8 +89,8 @@ func openAnchor(fsys disk.FS, path, dataDir string) (*anchorFile, error) {
 	return a, nil
 }
 
-// replace begins a new file, so that this process is as on a new machine. The old one may be in use by another process of the
-// same node, which has another data directory. That one's anchor ends with it.
+// replace leaves the file to another process of the same node, which has another data directory, and begins a new one. This
+// process is then as on a new machine, and the other's anchor ends with it.
 func (a *anchorFile) replace(fsys disk.FS) error {
 	path := a.file.Name()
 	if err := fsys.Remove(path); err != nil {
