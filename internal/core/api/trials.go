@@ -75,3 +75,11 @@ type Estimate struct {
 	Gas hexutil.Uint64 `json:"gas,omitzero"`
 	Failure
 }
+
+// An UnfitLegs is the failure of a trial whose chain has answered that a leg cannot run, as for its nonce or its funds. Unlike an
+// outage, it is not worth waiting out. Refusal is what the client is told if the book has no better reason.
+type UnfitLegs struct{ Refusal error }
+
+func (u UnfitLegs) Error() string { return u.Refusal.Error() }
+
+func (u UnfitLegs) Unwrap() error { return u.Refusal }

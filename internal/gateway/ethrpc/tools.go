@@ -60,7 +60,7 @@ func (all *Endpoints) TryLegs(
 		err = errors.New("its answer is not whole")
 	}
 	if err != nil && !errors.Is(err, refusal.TooLarge) && !isOutage(err) {
-		err = refusal.Unavailable.Because("%s could not try the legs: %.200s", all.of(chain).name, err)
+		err = api.UnfitLegs{Refusal: refusal.Unavailable.Because("%s could not try the legs: %.200s", all.of(chain).name, err)}
 	}
 	return tried, err
 }

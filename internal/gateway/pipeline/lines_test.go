@@ -17,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -35,7 +36,9 @@ type rig struct {
 	trialTime [2]time.Duration
 	// isDown makes every trial meet an outage.
 	isDown atomic.Bool
-	decide func(*Request) protocol.Outcome
+	// isUnfit makes the chains answer that no leg can run.
+	isUnfit atomic.Bool
+	decide  func(*Request) protocol.Outcome
 
 	mu      sync.Mutex
 	sent    []*Request
@@ -73,6 +76,9 @@ func (g *rig) Forward(_ time.Time, batch []*Request) {
 func (g *rig) Try(ctx context.Context, _ *Request, plan TrialPlan) (*protocol.Trial, error) {
 	if g.isDown.Load() {
 		return &protocol.Trial{HasFailed: true}, refusal.Unavailable
+	}
+	if g.isUnfit.Load() {
+		return &protocol.Trial{HasFailed: true}, api.UnfitLegs{Refusal: refusal.Unavailable}
 	}
 	for _, chain := range plan.Chains {
 		select {
@@ -386,6 +392,17 @@ func TestATrialThatCouldNotRunIsRepeatedOnceIfTheBookHasNoOtherObjection(t *test
 		if !errors.Is(g.answers[tried], refusal.Unavailable) {
 			t.Errorf("it got %v", g.answers[tried])
 		}
+		g.wantEmpty()
+	})
+}
+
+// Guarantees: G6.
+func TestARepeatWhoseLegsCannotRunGoesToTheBookAtOnce(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.isUnfit.Store(true)
+		repeat := g.send(call{isTried: true})
+		g.wantSent("after its trial", repeat)
+		g.answer(repeat, promised)
 		g.wantEmpty()
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -250,6 +251,9 @@ func (q *Pipeline) tryThroughRestarts(r *Request) (*protocol.Trial, error) {
 		trial, failure := q.host.Try(ctx, r, r.trials.plan)
 		hasTimeLeft := ctx.Err() == nil
 		cancel()
+		if unfit, isUnfit := errors.AsType[api.UnfitLegs](failure); isUnfit {
+			return trial, unfit.Refusal
+		}
 		since := began
 		if hasTimeLeft && errors.Is(failure, refusal.Unavailable) {
 			time.Sleep(restartPoll)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"slices"
 )
@@ -42,12 +43,20 @@ func (l *Log) Mend(ctx context.Context, number uint64, peers []Peer) []byte {
 	return combine(copies, own.Matches)
 }
 
-// combine takes each byte from most of the copies. Where they have no majority, it tries each copy's bytes.
+// combine lets the copies vote. A lost sector reads as zeros, and two of them agree, so in a second round zeros have no vote.
 func combine(copies [][]byte, matches func([]byte) bool) []byte {
+	if record := combineByVotes(copies, matches, true); record != nil {
+		return record
+	}
+	return combineByVotes(copies, matches, false)
+}
+
+// combineByVotes takes each byte from most of the copies. Where they have no majority, it tries each copy's bytes.
+func combineByVotes(copies [][]byte, matches func([]byte) bool, zerosVote bool) []byte {
 	record := slices.Clone(copies[0])
 	var disputes [][2]int // the start and the end of each
 	for at := range record {
-		value, hasMajority := majorityAt(copies, at)
+		value, hasMajority := majorityAt(copies, at, zerosVote)
 		switch last := len(disputes) - 1; {
 		case hasMajority:
 			record[at] = value
@@ -73,17 +82,17 @@ func combine(copies [][]byte, matches func([]byte) bool) []byte {
 	return nil
 }
 
-func majorityAt(copies [][]byte, at int) (value byte, hasMajority bool) {
-	for _, candidate := range copies {
-		votes := 0
-		for _, other := range copies {
-			if other[at] == candidate[at] {
-				votes++
-			}
-		}
-		if 2*votes > len(copies) {
-			return candidate[at], true
+func majorityAt(copies [][]byte, at int, zerosVote bool) (value byte, hasMajority bool) {
+	var votes []byte
+	for _, c := range copies {
+		if zerosVote || c[at] != 0 {
+			votes = append(votes, c[at])
 		}
 	}
-	return 0, false
+	for _, candidate := range votes {
+		if 2*bytes.Count(votes, []byte{candidate}) > len(votes) {
+			return candidate, true
+		}
+	}
+	return 0, len(votes) == 0
 }

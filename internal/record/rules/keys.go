@@ -70,28 +70,28 @@ func (a *blockApplier) setOperator(tx *record.OperatorTx) {
 }
 
 // passOnSureties gives the present operator the sureties that an earlier one has paid for the chains that have just left, since
-// that key may be stolen. What a key has paid after its replacement stays its own.
+// that key may be stolen. A surety that a key has begun after its replacement stays its own.
 func (a *blockApplier) passOnSureties() {
 	for chain, c := range a.Transit.Chains {
 		rules := &a.genesis.Chains[chain]
 		isReturned := rules.HasLeft() && c.Surety.IsPledged() && !c.Surety.Amount.IsZero()
-		if isReturned && !a.isBeforeRelease7() && a.operatorAtLastPledge(rules.Name) == c.Surety.Guarantor {
+		if isReturned && !a.isBeforeRelease7() && a.operatedAtAPledge(c.Surety.Guarantor, rules.Name) {
 			c.Surety.Guarantor = a.genesis.CurrentOperator()
 		}
 	}
 }
 
-// operatorAtLastPledge returns who was the operator at the last deposit to a chain's surety.
-func (s *State) operatorAtLastPledge(chain string) (then common.Address) {
+// operatedAtAPledge reports whether a key was the operator's at some deposit to a chain's surety.
+func (s *State) operatedAtAPledge(key common.Address, chain string) bool {
 	operator := s.genesis.Operator
 	for i := range s.OperatorTxs {
 		if tx := &s.OperatorTxs[i]; tx.Kind == record.SetOperator {
 			operator = tx.Signer
-		} else if tx.Kind == record.DepositSurety && tx.Chain.Name == chain {
-			then = operator
+		} else if tx.Kind == record.DepositSurety && tx.Chain.Name == chain && operator == key {
+			return true
 		}
 	}
-	return then
+	return false
 }
 
 // namesStolenSigner reports whether a RetireSigner says that its key is stolen.

@@ -134,3 +134,27 @@ func TestASuretyThatAFormerOperatorPaysStaysItsOwn(t *testing.T) {
 		t.Error("the payer has not got its surety back")
 	}
 }
+
+// Guarantees: G51.
+func TestATopUpByAReplacedKeyDoesNotWinItTheOperatorsSurety(t *testing.T) {
+	g, ofFerrow := rulestest.SmallGame(t), &record.ChainTerms{Name: "ferrow"}
+	g.EndBlock(ordered(g, record.OperatorTx{Kind: record.SetOperator, Signer: rulestest.Bob}, rulestest.OperatorKey, rulestest.BobKey))
+	pledgeFromBob := func(nonce, wei uint64, operator *ecdsa.PrivateKey) {
+		transfer := g.TransferOf(rulestest.Quay, nonce, wei)
+		pledge := record.OperatorTx{Kind: record.DepositSurety, Chain: ofFerrow, Funding: transfer}
+		pledge.Amount.SetUint64(wei)
+		g.EndBlock(ordered(g, pledge, operator, nil))
+		g.SealTransfer(rulestest.Quay, transfer)
+		g.EndBlock()
+	}
+	next := rulestest.UnlistedKey
+	pledgeFromBob(0, 300, rulestest.BobKey)
+	g.EndBlock(ordered(g, record.OperatorTx{Kind: record.SetOperator, Signer: rulestest.AddressOf(next)}, rulestest.BobKey, next))
+	pledgeFromBob(1, 1, next)
+	g.EndBlock(ordered(g, record.OperatorTx{Kind: record.RemoveChain, Chain: ofFerrow}, next, nil))
+	g.Body.Actions = append(g.Body.Actions, record.Complete(g.Height))
+	g.EndBlock()
+	if old, present := g.Ledger.Balance(rulestest.Bob), g.Ledger.Balance(rulestest.AddressOf(next)); !old.IsZero() || present.Uint64() != 301 {
+		t.Errorf("the old key has got %s wei, and the present one %s", &old, &present)
+	}
+}

@@ -114,11 +114,18 @@ func (b *Book) decideInPlaceOf(e *Entry, w *waiter, r *protocol.Request, batch *
 	return b.admit(r, id, b.nextTx, batch)
 }
 
-// dropKeptPlaces ends the places whose next attempt has not come. Their requests have had their answers.
-func (b *Book) dropKeptPlaces() {
+// dropKeptPlaces ends the places whose next attempt has not come. Their requests have had their answers. No trial can be made on
+// a chain that restarts, so that time does not count.
+func (b *Book) dropKeptPlaces(e *Entry) {
 	var over []*waiter
 	for _, w := range b.waiting.all {
-		if w.Cause.State == forTrial && (b.ClockMs >= w.GapEndMs || b.isOutOfTime(w)) {
+		if w.Cause.State != forTrial {
+			continue
+		}
+		if b.namesRestartingChain(e, &w.request) {
+			w.GapEndMs = b.ClockMs + keptPlaceMs
+		}
+		if b.ClockMs >= w.GapEndMs || b.isOutOfTime(w) {
 			over = append(over, w)
 		}
 	}

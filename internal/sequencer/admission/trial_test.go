@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -8,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -113,6 +115,13 @@ func TestRequestsWaitInTheBookBehindTheNextAttemptOfATriedOne(t *testing.T) {
 			w.pass(keptPlaceMs - 1)
 			attempt(w, in(w, 6))
 		},
+		"contended 6.1 6.0 6.2": func(w *walletRig) {
+			w.play(Entry{ElapsedMs: keptPlaceMs, ReviewsWaiting: true, Restarting: []uint8{ferrow}}, nil)
+			w.pass(keptPlaceMs - 1)
+			attempt(w, in(w, 6))
+			w.pass(0)
+			w.send(w.fromBlock(0, nonce(2)))
+		},
 		"contended waits":                       func(w *walletRig) { w.send(w.sent[0], w.sent[1]) },
 		"contended nonce_too_high would_revert": func(w *walletRig) { attempt(w, protocol.Trial{HasFailed: true}) },
 		"contended nonce_too_high":              func(w *walletRig) { w.pass(keptPlaceMs) },
@@ -133,6 +142,25 @@ func TestRequestsWaitInTheBookBehindTheNextAttemptOfATriedOne(t *testing.T) {
 		w.pass(0)
 		w.expect(want)
 	}
+}
+
+func TestAPlaceOutlastsATrialThatCouldNotBeMade(t *testing.T) {
+	w := newWalletRig(t)
+	first := w.tried(w.fromBlock(6, nonce(0)))
+	w.send(first, w.fromBlock(0, nonce(1)))
+	w.windows[ferrow].First = 6
+	w.pass(0)
+	w.expect("contended waits")
+	notMade := *first
+	notMade.Origin, notMade.Trial = protocol.Origin{}, &protocol.Trial{HasFailed: true} // Its gateway will try again.
+	w.send(&notMade)
+	w.pass(0)
+	knownbug.Expect(t, 4402, func() error {
+		if got := w.String(); got != "contended waits would_revert" {
+			return fmt.Errorf("the outcomes are %s", got)
+		}
+		return nil
+	})
 }
 
 func TestATriedRequestThatACreditCoversIsNotToldThatItLacksFunds(t *testing.T) {

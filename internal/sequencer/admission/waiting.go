@@ -178,7 +178,7 @@ func (c cause) refusal(judged Decision, otherwise refusal.Reason) Decision {
 
 // review makes the waiting requests ready whose cause to wait may have passed, or whose time is up.
 func (b *Book) review(e *Entry) {
-	b.dropKeptPlaces()
+	b.dropKeptPlaces(e)
 	var due []*waiter
 	for _, w := range b.waiting.all {
 		if w.Cause.State == forTrial {
