@@ -371,6 +371,8 @@ has the latest figures.
 - [runs/check-of-results-and-pruning.md](runs/check-of-results-and-pruning.md): Streams, trials and pruned reads against stock geth under faults, and two ways to a penalty.
 - [runs/release-6-under-one-generator.md](runs/release-6-under-one-generator.md): Releases 5 and 6 at the full load, with the same load generator.
 - [runs/cost-of-the-new-path.md](runs/cost-of-the-new-path.md): The new path against release 5, at the full load.
+- [runs/cost-of-release-7.md](runs/cost-of-release-7.md): Release 7 against release 6, with one run that counts.
+- [runs/failures-before-release-7.md](runs/failures-before-release-7.md): Each test that failed on the way to release 7, and why.
 - [runs/check-of-exits-and-keys.md](runs/check-of-exits-and-keys.md): An independent check of withdrawals, open promises, the operator's key, and chains that join and leave.
 - [runs/review-of-the-tests-of-release-7.md](runs/review-of-the-tests-of-release-7.md): Which tests and guarantees release 7 has changed, and what stands.
 - [runs/review-of-judges-in-release-6.md](runs/review-of-judges-in-release-6.md): Which changed tests and judges had become looser,
