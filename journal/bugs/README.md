@@ -1265,7 +1265,13 @@ The command removes the last three from a bug that is no longer open.
 | 4311 | [A successor takes whichever copy of an engine it meets first](4311-successor-takes-an-old-engine.md) | fixed |
 | 4312 | [`leave` hands on an engine's damaged database unchecked, and reports success](4312-leave-hands-on-a-damaged-engine.md) | fixed |
 | 4313 | [`leave` takes a standby that does not answer for one that has stopped](4313-leave-takes-a-hung-node-for-stopped.md) | fixed |
+| 4330 | [Read errors of the anchors' volume at one start make every sequencer replace its anchor](4330-a-passing-read-error-deletes-the-anchors.md) | fixed |
+| 4331 | [A second restart beside a hung disk stops all receipts for up to 50 s](4331-a-second-restart-beside-a-hung-disk.md) | fixed |
+| 4332 | [Two members' lost sectors outvote the third's intact bytes](4332-two-lost-sectors-outvote-the-intact-bytes.md) | fixed |
 | 4350 | [Small faults of a chain's node, its engine and its copies](4350-small-faults-of-a-chains-node.md) | fixed |
 | 4376 | [A surety that the operator has paid returns to its replaced key](4376-surety-returns-to-a-replaced-operator.md) | fixed |
+| 4400 | [A repeated batch with `mustSucceed` is refused as `unavailable`](4400-repeated-must-succeed-batch-is-refused.md) | fixed |
+| 4401 | [A top-up by the replaced operator's key sends the operator's whole surety back to that key](4401-replaced-key-tops-up-and-takes-the-surety.md) | fixed |
+| 4402 | [The book gives up a tried request's place before its next attempt](4402-kept-place-is-lost-before-the-next-attempt.md) | partly fixed |
 
 <!-- end of generated -->

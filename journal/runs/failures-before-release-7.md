@@ -12,7 +12,7 @@ often withheld 25 to 50% of the cores' time.
 | seed 80815711373736 | the first fix of [bug 4012](../bugs/4012-team-farms-an-outage.md) closed chains with a surety at a member's failover | fixed |
 | `TestEverythingWorksBehindProxies` | the first fix of [bug 4003](../bugs/4003-replace-sends-half-of-a-swap.md) | fixed |
 | a test of `e2e/wallet`, once | the first fix of [bug 4038](../bugs/4038-payment-before-join-called-replaced.md) | fixed |
-| a test of the gateway's pipeline, now and then | a change to the waits of `mustSucceed` | fixed |
+| a test of the gateway's pipeline, now and then | a trial could fail only because its sender's earlier request still waited | fixed |
 
 ## The test was wrong
 
