@@ -110,7 +110,7 @@ func TestASuretyClosesNoChainInAFailoverOfMembersOfRelease6(t *testing.T) {
 	if !isOpenWith(nil) {
 		t.Fatal("a chain without a surety has closed")
 	}
-	knownbug.Expect(t, 4400, func() error {
+	knownbug.Expect(t, 4303, func() error {
 		if !isOpenWith(uint256.NewInt(1e18)) {
 			return errors.New("after 2 s without the members, a chain with a surety gets no promise")
 		}

@@ -12,5 +12,5 @@
   settlement then refused requests, against G28. So a member that has no status now says so, with `NoStatus`.
 - **Cost:** Such a chain gets `chain_lagging` within a second of the loss of most members, and not after 15 s, since the leader cannot tell
   that from a cut. While most members run release 6, their failover does the same. After an outage of the sequencers it opens up to one
-  settlement block later than the others. That cost is [bug 4400](4400-a-surety-closes-its-chain-in-an-outage.md), and what a team can still take is bug 4261.
+  settlement block later than the others. That cost is [bug 4303](4303-a-surety-closes-its-chain-in-an-outage.md), and what a team can still take is bug 4261.
 - **Test:** `TestAChainWithASuretySellsNothingThatAnOutageWouldExcuse` and `TestAFailoverOfSettlementClosesNoChain`.

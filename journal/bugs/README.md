@@ -1159,7 +1159,7 @@ The command removes the last three from a bug that is no longer open.
 | 4043 | [After one engine of two is rebuilt, `eth_getLogs` from `earliest` succeeds without the older events](4043-earliest-skips-events.md) | fixed |
 | 4044 | [`keelhaul results --from-block 0` skips every earlier result, and calls their blocks final](4044-results-from-block-zero-skips-all-history.md) | fixed |
 | 4045 | [One wrong call makes the valid payments of its batch run out of gas](4045-one-bad-call-spoils-its-batch.md) | fixed |
-| 4046 | [A payment to a contract that the same client has just created is signed with 21,000 gas, and fails](4046-payment-to-a-new-contract-runs-out-of-gas.md) | fixed |
+| 4046 | [A payment to a contract that the same client has just created is signed with 21,000 gas, and fails](4046-payment-to-a-new-contract-runs-out-of-gas.md) | partly fixed |
 | 4047 | [For 320 ms of each slot, `pending` ran in a block that had closed](4047-pending-runs-in-a-closed-block.md) | fixed |
 | 4048 | [An estimate with `"data": null` or `"input": null` runs at `latest`, and not at `pending`](4048-estimate-with-null-data.md) | fixed |
 | 4049 | [A large bundle with `mustSucceed` was never served](4049-large-bundle-with-must-succeed.md) | fixed |
@@ -1169,7 +1169,7 @@ The command removes the last three from a bug that is no longer open.
 | 4053 | [`follow chain` says that a contract with 100 ether "has at most 0 wei"](4053-follow-says-brought-contract-is-empty.md) | fixed |
 | 4054 | [`status` says that all is well while oracles cannot reach members, or members cannot reach oracles](4054-status-green-though-http-links-are-cut.md) | fixed |
 | 4055 | [Once an EVM chain of over 90,000 blocks prunes, it answers null for block 0](4055-old-chain-denies-block-0.md) | fixed |
-| 4056 | [A nonce that a final block had used got `sender_recovering`, after 5 s](4056-spent-nonce-is-told-sender-recovering.md) | fixed |
+| 4056 | [A nonce that a final block had used got `sender_recovering`, after 5 s](4056-spent-nonce-is-told-sender-recovering.md) | partly fixed |
 | 4057 | [`mustSucceed` for the next block got `too_early`, with false advice](4057-must-succeed-for-the-next-block.md) | fixed |
 | 4058 | [The repeat of an interrupted `add-chain` fails, and says that the chain's ID is taken](4058-repeated-add-chain-fails.md) | fixed |
 | 4059 | [One client's reads of a large receipt exhaust the engine, and break other users' promises](4059-receipt-reads-exhaust-the-engine.md) | fixed |
@@ -1199,7 +1199,7 @@ The command removes the last three from a bug that is no longer open.
 | 4083 | [At the early URL, ethers failed on the payment that followed an awaited receipt](4083-ethers-cannot-send-twice-at-the-early-url.md) | fixed |
 | 4084 | [A joined chain lacks a usual contract for good if somebody has sent 1 wei to its address](4084-one-wei-keeps-a-usual-contract-out.md) | fixed |
 | 4085 | [One wei at the address of Keelhaul's fee vault keeps a chain from ever joining](4085-one-wei-stops-the-import.md) | fixed |
-| 4086 | [Time runs backwards on a joined chain whose old blocks were ahead of the clock](4086-time-runs-backwards-on-a-joined-chain.md) | fixed |
+| 4086 | [Time runs backwards on a joined chain whose old blocks were ahead of the clock](4086-time-runs-backwards-on-a-joined-chain.md) | partly fixed |
 | 4087 | [No outsider can check the execution of a chain that has joined with a state](4087-nobody-can-check-a-joined-chain.md) | fixed |
 | 4088 | [A signer that has `eth_signTypedData` is never asked for it](4088-signer-is-never-asked-by-its-own-name.md) | fixed |
 | 4089 | [A pruned block of an EVM chain does not get the code 4444](4089-pruned-evm-block-lacks-4444.md) | fixed |
@@ -1261,6 +1261,7 @@ The command removes the last three from a bug that is no longer open.
 | 4300 | [Once all replicas have restarted and pruned their logs, a witness of lost promises goes unheard](4300-a-late-witness-is-not-compared.md) | fixed |
 | 4301 | [A rollup's block that is damaged in every copy is gone, although its bytes survive](4301-a-rollups-damaged-block-is-not-mended.md) | open |
 | 4302 | [Where settlement's blocks are quick, a proof that takes eight of them never counts](4302-a-slow-proof-never-counts.md) | fixed |
+| 4303 | [A chain with a surety gets no promise in outages through which other chains serve](4303-a-surety-closes-its-chain-in-an-outage.md) | open |
 | 4310 | [Two seconds of failed reads delete an engine's receipts and logs, although no byte was lost](4310-passing-read-errors-delete-receipts.md) | fixed |
 | 4311 | [A successor takes whichever copy of an engine it meets first](4311-successor-takes-an-old-engine.md) | fixed |
 | 4312 | [`leave` hands on an engine's damaged database unchecked, and reports success](4312-leave-hands-on-a-damaged-engine.md) | fixed |

@@ -67,7 +67,7 @@ The other changes only follow new names and signatures.
 | --- | --- |
 | G23, G24, G29, G40 | Stronger, or as strong. |
 | G39 | **Weaker.** The receipts that an override has lost are bounded once their key lapses, and void if it had lapsed before. Bug 4002 shows that no rule can tell them from a thief's. G1 still promised 7 days with no bound, and now names this one. |
-| G52 | **Weaker.** Its limits close a chain with a surety "whatever G17 to G22 say", and while most members are down. That has neither a proof nor a decision, and left out the failover of members of release 6, against G28 and G30. It is now [bug 4400](../bugs/4400-a-surety-closes-its-chain-in-an-outage.md), which is open. |
+| G52 | **Weaker.** Its limits close a chain with a surety "whatever G17 to G22 say", and while most members are down. That has neither a proof nor a decision, and left out the failover of members of release 6, against G28 and G30. It is now [bug 4303](../bugs/4303-a-surety-closes-its-chain-in-an-outage.md), which is open. |
 
 ## Bugs
 

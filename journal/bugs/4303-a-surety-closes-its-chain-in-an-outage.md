@@ -1,4 +1,4 @@
-# 4400. A chain with a surety gets no promise in outages through which other chains serve
+# 4303. A chain with a surety gets no promise in outages through which other chains serve
 
 - **State:** open
 - **Kind:** slow or stopped
