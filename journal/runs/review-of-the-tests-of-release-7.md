@@ -55,6 +55,7 @@ Each follows from a fix, so the old form cannot pass.
 | `TestARelayCannotForgeLegs` | The forged leg is encrypted under the right key. |
 | Stock geth after `leave`, and the archive's test | Geth gets no flag for the scheme. The archive also loses its node's disk. |
 | `refusedNothing`, and the bench's reading of balances | They print more, or go on after a failed call, and judge the same. |
+| Two new tests that later fixes changed | The restart beside a sick replica is played three times. An anchor with no readable slot must fail the start and stay whole (bugs 4331 and 4330). |
 | Two tests that are gone | That of a hand-over's allowance has a wider successor. The expected failure of bug 3124 became a test of the book. |
 | The script of bug 4066 | It adds `--lose-chain-blocks`, and still fails if a call is lost. |
 | The script of bug 4037 | It runs these clients against nodes of releases 5 and 6, with the same checks. So it shows nothing about this release's nodes, and the fix is in the clients. |
