@@ -2,12 +2,13 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Known issue:** If an EVM chain's engine stands still for 1.5 s just as the wait of a request with `mustSucceed` ends, the sender's next
-  request gets `nonce_too_high`, and must be sent again (G12).
+- **Known issue:** If an EVM chain's engine stands still for 1.5 s, or has over 100 costly calls to try, just as the wait of a request with
+  `mustSucceed` ends, the sender's next request gets `nonce_too_high`, and must be sent again (G12).
 - **Found by:** an independent check of the fixes of bugs 4279 and 4281, which had caused it
 - **How it showed:** A batch had a call with `mustSucceed` that waited for a block, and a payment. The call got its promise, and the payment
   `nonce_too_high`: 16 of 35 times if the chain's node restarted as that block opened, and 15 of 15 if its engine stalled for 1.8 s.
-- **Cause:** The book keeps the place for 2 s, but a gateway waits out a restart for up to 3.5 s. And a failed trial ends the place, though
+  With 150 costly calls that waited for one block, it was 26 of 300, on busy cores.
+- **Cause:** The book keeps the place for 2 s, but a gateway waits out a restart for up to 3.5 s, and may wait for a place in its lane. And a failed trial ends the place, though
   a gateway repeats one that could not be made.
 - **Fix:** The time in which a chain restarts does not count. For the rest, a `protocol.Trial` must say whether it has reverted or could
   not be made. Keeping the place after both would hold up the sender for 2 s after every true revert.

@@ -1274,5 +1274,6 @@ The command removes the last three from a bug that is no longer open.
 | 4400 | [A repeated batch with `mustSucceed` is refused as `unavailable`](4400-repeated-must-succeed-batch-is-refused.md) | fixed |
 | 4401 | [A top-up by the replaced operator's key sends the operator's whole surety back to that key](4401-replaced-key-tops-up-and-takes-the-surety.md) | fixed |
 | 4402 | [The book gives up a tried request's place before its next attempt](4402-kept-place-is-lost-before-the-next-attempt.md) | partly fixed |
+| 4403 | [The surety of an operator that a recovery has named returns to its replaced key](4403-surety-of-a-recovered-operator-returns-to-its-old-key.md) | partly fixed |
 
 <!-- end of generated -->

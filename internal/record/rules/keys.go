@@ -81,13 +81,16 @@ func (a *blockApplier) passOnSureties() {
 	}
 }
 
-// operatedAtAPledge reports whether a key was the operator's at some deposit to a chain's surety.
+// operatedAtAPledge reports whether a key was the operator's at some deposit to a chain's surety. The deposit's signature tells
+// that, even after a recovery has named an operator with no transaction. But one that is inherited was signed for another network.
 func (s *State) operatedAtAPledge(key common.Address, chain string) bool {
-	operator := s.genesis.Operator
+	named := s.genesis.Operator
 	for i := range s.OperatorTxs {
-		if tx := &s.OperatorTxs[i]; tx.Kind == record.SetOperator {
-			operator = tx.Signer
-		} else if tx.Kind == record.DepositSurety && tx.Chain.Name == chain && operator == key {
+		switch tx := &s.OperatorTxs[i]; {
+		case tx.Kind == record.SetOperator:
+			named = tx.Signer
+		case tx.Kind != record.DepositSurety || tx.Chain.Name != chain:
+		case tx.IsFrom(s.domain, key), named == key && !s.isAuthorized(tx):
 			return true
 		}
 	}

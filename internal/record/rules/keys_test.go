@@ -158,3 +158,23 @@ func TestATopUpByAReplacedKeyDoesNotWinItTheOperatorsSurety(t *testing.T) {
 		t.Errorf("the old key has got %s wei, and the present one %s", &old, &present)
 	}
 }
+
+// Guarantees: G51.
+func TestTheSuretyOfAnOperatorThatARecoveryHasNamedGoesToTheNextOne(t *testing.T) {
+	recovered := rulestest.SmallGenesis()
+	recovered.Operators = []genesis.OperatorChange{{Address: rulestest.Bob}}
+	g, ofFerrow := rulestest.NewGame(t, recovered, t.TempDir()), &record.ChainTerms{Name: "ferrow"}
+	next, transfer := rulestest.UnlistedKey, g.TransferOf(rulestest.Quay, 0, 300)
+	pledge := record.OperatorTx{Kind: record.DepositSurety, Chain: ofFerrow, Funding: transfer}
+	pledge.Amount.SetUint64(300)
+	g.EndBlock(ordered(g, pledge, rulestest.BobKey, nil))
+	g.SealTransfer(rulestest.Quay, transfer)
+	g.EndBlock()
+	g.EndBlock(ordered(g, record.OperatorTx{Kind: record.SetOperator, Signer: rulestest.AddressOf(next)}, rulestest.BobKey, next))
+	g.EndBlock(ordered(g, record.OperatorTx{Kind: record.RemoveChain, Chain: ofFerrow}, next, nil))
+	g.Body.Actions = append(g.Body.Actions, record.Complete(g.Height))
+	g.EndBlock()
+	if old, present := g.Ledger.Balance(rulestest.Bob), g.Ledger.Balance(rulestest.AddressOf(next)); !old.IsZero() || present.Uint64() != 300 {
+		t.Errorf("the old key has got %s wei, and the present one %s", &old, &present)
+	}
+}
