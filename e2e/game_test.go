@@ -259,6 +259,7 @@ func TestTheOperatorsCommands(t *testing.T) {
 	archive := filepath.Join(t.TempDir(), "archive")
 	front := connect(t, g.Gateway(0))
 	stopArchiving := keepArchiving(g, archive)
+	defer stopArchiving() // Its commands must have ended before their clean-ups wait for them.
 	user := front.newAccount()
 	var requests []request
 	for range 600 { // These promises fill a file of the record, so that the file can be pruned.

@@ -1262,6 +1262,9 @@ The command removes the last three from a bug that is no longer open.
 | 4301 | [A rollup's block that is damaged in every copy is gone, although its bytes survive](4301-a-rollups-damaged-block-is-not-mended.md) | open |
 | 4302 | [Where settlement's blocks are quick, a proof that takes eight of them never counts](4302-a-slow-proof-never-counts.md) | fixed |
 | 4303 | [A chain with a surety gets no promise in outages through which other chains serve](4303-a-surety-closes-its-chain-in-an-outage.md) | open |
+| 4304 | [On a starved host, settlement's nodes do not catch up in the test of wiped nodes](4304-settlement-falls-behind-on-a-starved-host.md) | open |
+| 4305 | [A scrape of a sequencer's metrics before its first tick panics](4305-a-scrape-before-the-first-tick-panics.md) | fixed |
+| 4306 | [A panic on the event loop's own goroutine hangs the node, and is never printed](4306-a-panic-hangs-the-node.md) | fixed |
 | 4310 | [Two seconds of failed reads delete an engine's receipts and logs, although no byte was lost](4310-passing-read-errors-delete-receipts.md) | fixed |
 | 4311 | [A successor takes whichever copy of an engine it meets first](4311-successor-takes-an-old-engine.md) | fixed |
 | 4312 | [`leave` hands on an engine's damaged database unchecked, and reports success](4312-leave-hands-on-a-damaged-engine.md) | fixed |

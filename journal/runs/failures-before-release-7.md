@@ -1,7 +1,7 @@
 # Tests that failed on the way to release 7
 
-This is every failure of an existing test that we saw while we fixed bugs 4000 to 4402, with its cause. One is unexplained. The host
-often withheld 25 to 50% of the cores' time.
+This is every failure of an existing test that we saw while we fixed bugs 4000 to 4403, with its cause. Not all are proved. The host
+often withheld 25 to 60% of the cores' time.
 
 ## The product was wrong
 
@@ -10,6 +10,7 @@ often withheld 25 to 50% of the cores' time.
 | `TestReplicasComeAndGoAndNothingIsRefused`, in CI | [bug 4101](../bugs/4101-a-hand-over-refused-a-request.md) | fixed |
 | seeds 30 and 248486477370678: a chain had no gap after a stop | the first fix of [bug 4100](../bugs/4100-a-chains-clock-stops-it-for-an-hour.md) | fixed |
 | seed 80815711373736 | the first fix of [bug 4012](../bugs/4012-team-farms-an-outage.md) closed chains with a surety at a member's failover | fixed |
+| `TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning` | [bug 4305](../bugs/4305-a-scrape-before-the-first-tick-panics.md) | fixed |
 | `TestEverythingWorksBehindProxies` | the first fix of [bug 4003](../bugs/4003-replace-sends-half-of-a-swap.md) | fixed |
 | a test of `e2e/wallet`, once | the first fix of [bug 4038](../bugs/4038-payment-before-join-called-replaced.md) | fixed |
 | a test of the gateway's pipeline, now and then | a trial could fail only because its sender's earlier request still waited | fixed |
@@ -22,18 +23,22 @@ often withheld 25 to 50% of the cores' time.
 | two tests of a lagging chain | they relied on [bug 4029](../bugs/4029-delivered-without-its-leg.md) | replaced that step |
 | the list of entrances | it lacked the engine's new methods | added them |
 | a test of the TypeScript client | its mock's block had no timestamp | added one |
+| `TestASuretyRepaysItsChainsMissesAndNoOthers` | its user repeated a request with `waitFor` after `promise_broken` | [it now asks without](review-of-the-tests-of-release-7.md#a-test-that-failed) |
+| three tests of `e2e`, with a data race | when `TestTheOperatorsCommands` failed, its clean-up waited for a command that was still running, and Go fails every test that runs beside a race | it stops that command first |
 | seeds 1004, 1053 and 1066, with a surety forced on | their users repeated a request with `waitFor` | not a case of the suite |
 | seeds 1022 and 1073, likewise | the judge lacked the rule of [bug 4376](../bugs/4376-surety-returns-to-a-replaced-operator.md) | not a case of the suite |
 
 ## The machine was starved
 
-- `TestWipedNodesComeBackAfterPruningAndAReplayAgrees` failed five times on three cores, under the race detector. The process stood still
-  for 0.3 to 1 s at a time, and an oracle could not catch up with blocks of 50 ms. We first blamed
-  [bug 4302](../bugs/4302-a-slow-proof-never-counts.md), but the test failed again after that fix. Side by side under an equal load, it
-  passed in 46 s on f030f396, and in 37 s on the new code.
-- `TestAChainWithAStandbyLosesEitherNodeAndRefusesNothing` once had a request refused that was for the next block only. It was delayed by
-  1.3 s, on three cores that also ran compilers. That is past the allowance of 1 s
-  ([bug 1333](../bugs/1333-a-request-for-the-next-block-only-was.md)).
+`TestAChainWithAStandbyLosesEitherNodeAndRefusesNothing` once had a request refused that was for the next block only. It was delayed by
+1.3 s, on three cores that also ran compilers. That is past the allowance of 1 s
+([bug 1333](../bugs/1333-a-request-for-the-next-block-only-was.md)).
+
+`TestWipedNodesComeBackAfterPruningAndAReplayAgrees` failed six times. That is [bug 4304](../bugs/4304-settlement-falls-behind-on-a-starved-host.md), which is open.
+
+Two tests ran out of time in the same minute, while the host withheld 58%, and other runs took the load average to 194. We have not proved
+that this was all. `TestTheOperatorsCommands` waited in vain for a withdrawal, which needs some hundred blocks of 100 ms. In
+`TestLostPromisesKeepTheSequencersDownUntilAnOverride`, the members stood still for up to 4.7 s, and the override's outcome was unknown.
 
 ## Unexplained
 

@@ -118,7 +118,12 @@ func (n *Node) loop(ctx context.Context, actor Actor) error {
 	idleTimer := time.NewTimer(TickEvery)
 	defer idleTimer.Stop()
 	n.setActor(actor, idleTimer)
-	defer n.setActor(nil, nil)
+	err := n.runUntilStopped(ctx, idleTimer)
+	n.setActor(nil, nil) // If it were deferred, it would wait for ever for the lock that a panic of the actor leaves held.
+	return err
+}
+
+func (n *Node) runUntilStopped(ctx context.Context, idleTimer *time.Timer) error {
 	stopping := ctx.Done()
 	var shutdownTicks <-chan time.Time
 	var stopRequestedAt time.Time

@@ -190,3 +190,21 @@ func TestNoSenderRunsTheActorAfterAFailureOrAStop(t *testing.T) {
 		}
 	})
 }
+
+func TestAPanicOfTheActorLeavesTheLoopAndDoesNotHangIt(t *testing.T) {
+	n := &Node{eventLoop: eventLoop{events: make(chan event, 1), wakeUp: make(chan struct{}, 1)}}
+	n.Post(func(time.Time) { panic("the end") })
+	cause := make(chan any)
+	go func() {
+		defer func() { cause <- recover() }()
+		_ = n.loop(t.Context(), new(countingActor))
+	}()
+	select {
+	case got := <-cause:
+		if got != "the end" {
+			t.Errorf("the loop has ended with %v", got)
+		}
+	case <-time.After(10 * time.Second):
+		t.Error("the loop hangs, so the process would stay up and do nothing")
+	}
+}

@@ -215,7 +215,7 @@ func (v *View) awaitsStatement() bool { return v.awaited.sequence > v.status.Acc
 // by, because settlement has lost final blocks, or because it makes blocks without the statements.
 // A promise has no reserve and no verdict until its statement is recorded.
 func (v *View) IsStale(now time.Time) bool {
-	if v.rollback.isProven || now.Sub(v.statusAt) > v.HalfGrace() {
+	if v.status == nil || v.rollback.isProven || now.Sub(v.statusAt) > v.HalfGrace() {
 		return true
 	}
 	return v.awaitsStatement() && v.status.Height > v.awaited.since+v.network.Genesis.GraceBlocks/2
