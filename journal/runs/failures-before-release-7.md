@@ -24,7 +24,7 @@ often withheld 25 to 60% of the cores' time.
 | the list of entrances | it lacked the engine's new methods | added them |
 | a test of the TypeScript client | its mock's block had no timestamp | added one |
 | `TestASuretyRepaysItsChainsMissesAndNoOthers` | its user repeated a request with `waitFor` after `promise_broken` | [it now asks without](review-of-the-tests-of-release-7.md#a-test-that-failed) |
-| three tests of `e2e`, with a data race | when `TestTheOperatorsCommands` failed, its clean-up waited for a command that was still running, and Go fails every test that runs beside a race | it stops that command first |
+| many tests of `e2e`, with a data race | when `TestTheOperatorsCommands` failed, its clean-up waited for a command that was still running, and Go fails every test that runs beside a race | it stops that command first |
 | seeds 1004, 1053 and 1066, with a surety forced on | their users repeated a request with `waitFor` | not a case of the suite |
 | seeds 1022 and 1073, likewise | the judge lacked the rule of [bug 4376](../bugs/4376-surety-returns-to-a-replaced-operator.md) | not a case of the suite |
 
@@ -36,9 +36,10 @@ often withheld 25 to 60% of the cores' time.
 
 `TestWipedNodesComeBackAfterPruningAndAReplayAgrees` failed six times. That is [bug 4304](../bugs/4304-settlement-falls-behind-on-a-starved-host.md), which is open.
 
-Two tests ran out of time in the same minute, while the host withheld 58%, and other runs took the load average to 194. We have not proved
+Three tests ran out of time within two minutes, while the host withheld 58%, and other runs took the load average to 194. We have not proved
 that this was all. `TestTheOperatorsCommands` waited in vain for a withdrawal, which needs some hundred blocks of 100 ms. In
 `TestLostPromisesKeepTheSequencersDownUntilAnOverride`, the members stood still for up to 4.7 s, and the override's outcome was unknown.
+`TestLife` got no verdict on an inherited promise in its last audit, though the two audits before had got it.
 
 ## Unexplained
 
