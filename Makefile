@@ -178,13 +178,10 @@ vulncheck:
 		exit $$status; \
 	fi
 
-# The public packages must compile on other systems without a C compiler, and must import no server code.
+# The public packages must compile on other systems without a C compiler. internal/imports_test.go keeps server code out of them.
 PUBLIC = ./client/... ./promise/...
-PUBLIC_MAY_IMPORT = /internal/(core/genesis|core/refusal|platform/jsonrpc/rpcclient|platform/batchcrypto/keccak|platform/fasthex)$$
 portable:
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build $(PUBLIC)
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go vet $(PUBLIC)
 	CGO_ENABLED=0 GOOS=windows GOARCH=amd64 go build $(PUBLIC)
 	CGO_ENABLED=0 GOOS=windows GOARCH=amd64 go vet $(PUBLIC)
-	@forbidden=$$(go list -deps $(PUBLIC) | grep "^$$(go list -m)/internal/" | grep -Ev '$(PUBLIC_MAY_IMPORT)'); \
-	if [ -n "$$forbidden" ]; then echo "the public packages must not import:"; echo "$$forbidden"; exit 1; fi

@@ -1279,5 +1279,6 @@ The command removes the last three from a bug that is no longer open.
 | 4401 | [A top-up by the replaced operator's key sends the operator's whole surety back to that key](4401-replaced-key-tops-up-and-takes-the-surety.md) | fixed |
 | 4402 | [The book gives up a tried request's place before its next attempt](4402-kept-place-is-lost-before-the-next-attempt.md) | partly fixed |
 | 4403 | [The surety of an operator that a recovery has named returns to its replaced key](4403-surety-of-a-recovered-operator-returns-to-its-old-key.md) | partly fixed |
+| 4500 | [The linters refused the Go client's import of the rule for penalties](4500-a-list-in-the-makefile-refused-the-client.md) | fixed |
 
 <!-- end of generated -->
