@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/keelhaul/keelhaul/internal/platform/pauses"
 )
 
 // OS is the real file system.
@@ -150,6 +152,7 @@ func (f osFile) Cache(offset, bytes int64) {
 func (f osFile) Uncache() { _ = unix.Fadvise(f.fd(), 0, 0, unix.FADV_DONTNEED) }
 
 func (f osFile) WriteBack(offset, bytes int64) error {
+	defer pauses.Note(pauses.Disk, time.Now())
 	err := unix.SyncFileRange(f.fd(), offset, bytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 	if err == unix.ENOSYS {
 		return nil

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/pauses"
 )
 
 // stall is the context of the latest call of Stall, or nil. It is global because all of a process's files share the
@@ -32,6 +34,7 @@ func awaitDevice() {
 // onDevice waits for any stall to end, and then runs change. If a stall begins meanwhile, onDevice returns only after
 // that stall.
 func onDevice(change func() error) error {
+	defer pauses.Note(pauses.Disk, time.Now())
 	awaitDevice()
 	err := change()
 	awaitDevice()

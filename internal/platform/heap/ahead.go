@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/keelhaul/keelhaul/internal/platform/pauses"
 )
 
 const (
@@ -34,9 +36,11 @@ func populateAhead(blocks []uintptr, aheadBytes int) {
 				return
 			}
 			page := blocks[populated/blockBytes] + uintptr(populated%blockBytes)
+			began := time.Now()
 			if _, _, err := unix.Syscall(unix.SYS_MADVISE, page, hugePageBytes, unix.MADV_POPULATE_WRITE); err != 0 {
 				return
 			}
+			pauses.Note(pauses.Memory, began)
 		}
 	}
 }

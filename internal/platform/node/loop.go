@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/pauses"
 )
 
 // TickEvery is how often an Actor ticks while events keep its loop awake.
@@ -185,7 +186,7 @@ func (n *Node) runBurst() {
 	if actor == nil || n.hasFailed.Load() {
 		return
 	}
-	defer func(began time.Time) { n.busy += time.Since(began) }(time.Now())
+	defer n.endBurst(time.Now())
 	if len(n.events) > 0 {
 		for range len(n.events) {
 			n.dispatch(actor, <-n.events)
@@ -205,6 +206,11 @@ func (n *Node) runBurst() {
 	n.idleTimer.Reset(IdleTickInterval(n.Role))
 	actor.Tick(now)
 	actor.Flush(time.Now())
+}
+
+func (n *Node) endBurst(began time.Time) {
+	n.busy += time.Since(began)
+	pauses.Note(pauses.Loop, began)
 }
 
 // wakeLoop wakes Run's goroutine. It never blocks.

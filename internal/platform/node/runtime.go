@@ -1,12 +1,14 @@
 package node
 
 import (
+	"context"
 	"os"
 	"runtime"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/cores"
 	"github.com/keelhaul/keelhaul/internal/platform/heap"
+	"github.com/keelhaul/keelhaul/internal/platform/pauses"
 	"github.com/keelhaul/keelhaul/internal/platform/process"
 )
 
@@ -42,8 +44,8 @@ func publicCores(role config.Role) float64 {
 	return cores / 4
 }
 
-// TuneProcess fits the Go runtime to the node's role, unless GOMAXPROCS and GOGC say otherwise. Call it only in a
-// process that runs this node and nothing else.
+// TuneProcess fits the Go runtime to the node's role, unless GOMAXPROCS and GOGC say otherwise, and has its pauses logged.
+// Call it only in a process that runs this node and nothing else.
 func (n *Node) TuneProcess() {
 	if process.Current != nil { // A simulated process has no runtime of its own.
 		return
@@ -70,6 +72,11 @@ func (n *Node) TuneProcess() {
 		profile.heap.GarbageBytes = max(int(float64(profile.heap.GarbageBytes)*n.shareOfChains()), leastGarbageBytes)
 	}
 	heap.Configure(profile.heap)
+	limits := pauses.Background
+	if n.Role == config.Gateway || n.Role == config.Sequencer {
+		limits = pauses.Hot
+	}
+	go pauses.Watch(context.Background(), limits, n.Logger)
 }
 
 // busyChains is how many chains it takes to carry the full load. More of them only share that load.

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"os"
 	"runtime"
@@ -21,6 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/cores"
 	"github.com/keelhaul/keelhaul/internal/platform/heap"
+	"github.com/keelhaul/keelhaul/internal/platform/pauses"
 	"github.com/keelhaul/keelhaul/internal/testing/bench/load"
 	"github.com/keelhaul/keelhaul/internal/testing/bench/watch"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -215,6 +217,7 @@ func (s *runner) play(ctx context.Context, fail context.CancelCauseFunc) {
 	defer pollers.Wait()
 	defer stopWatching()
 	pollers.Go(func() { watch.PollSelf(watchCtx, s.run, s.History, s.out) })
+	pollers.Go(func() { pauses.Watch(watchCtx, pauses.Hot, slog.New(slog.NewTextHandler(s, nil))) })
 	if s.watcher != nil {
 		pollers.Go(func() { s.watcher.Poll(watchCtx) })
 		follower.Go(func() {
@@ -257,8 +260,11 @@ func (s *runner) play(ctx context.Context, fail context.CancelCauseFunc) {
 	follower.Wait()
 }
 
-func (s *runner) printf(format string, args ...any) {
+func (s *runner) printf(format string, args ...any) { fmt.Fprintf(s, format+"\n", args...) }
+
+// Write adds whole lines to the progress.
+func (s *runner) Write(lines []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	fmt.Fprintf(s.Progress, format+"\n", args...)
+	return s.Progress.Write(lines)
 }
