@@ -186,8 +186,23 @@ func (s *rollupTeam) follow(oracle string) {
 	}
 	printed := succeeds(s.t, "follow", "chain", "seventh", "--url", s.Gateway(0), "--oracle", oracle, "--once", "--account", shop.Hex())
 	balance := call[*hexutil.Big](s.t, s.Gateway(0)+"/chain/seventh", "eth_getBalance", shop, "latest").ToInt()
-	equal(s.t, "what the shop has earned", new(big.Int).Sub(balance, ether(1000)).Int64(), int64(len(s.receipts)))
+	equal(s.t, "what the shop has earned", new(big.Int).Sub(balance, ether(1000)).Int64(), int64(len(s.receipts))+s.shopsFees())
 	check(s.t, expect(strings.Contains(printed, fmt.Sprintf("has %v wei", balance)), "the follower printed %s", printed))
+}
+
+// shopsFees returns half of the fees of the team's legs that have landed since the shop became the fee recipient.
+func (s *rollupTeam) shopsFees() (fees int64) {
+	type landing struct {
+		BlockNumber, GasUsed, EffectiveGasPrice hexutil.Uint64
+	}
+	url := s.Gateway(0) + "/chain/seventh"
+	for _, receipt := range s.receipts {
+		leg := call[landing](s.t, url, "eth_getTransactionReceipt", receipt.Promise.Legs[0].TxHash)
+		if call[struct{ Miner common.Address }](s.t, url, "eth_getBlockByNumber", leg.BlockNumber, false).Miner == shop {
+			fees += int64(leg.GasUsed*leg.EffectiveGasPrice) / 2
+		}
+	}
+	return fees
 }
 
 func (s *rollupTeam) leave(oracle string) {

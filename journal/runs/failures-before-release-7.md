@@ -19,13 +19,14 @@ often withheld 25 to 60% of the cores' time.
 
 | what failed | cause | what we did |
 | --- | --- | --- |
+| the linters, in CI and on every run before it; we had wrongly noted them as passed | [bug 4500](../bugs/4500-a-list-in-the-makefile-refused-the-client.md) | deleted the second list |
 | `TestAReadOfWhatTheEngineHasPrunedIsRefused` | its fake disk lacked a new method | added it |
 | two tests of a lagging chain | they relied on [bug 4029](../bugs/4029-delivered-without-its-leg.md) | replaced that step |
 | the list of entrances | it lacked the engine's new methods | added them |
 | a test of the TypeScript client | its mock's block had no timestamp | added one |
 | `TestASuretyRepaysItsChainsMissesAndNoOthers` | its user repeated a request with `waitFor` after `promise_broken` | [it now asks without](review-of-the-tests-of-release-7.md#a-test-that-failed) |
 | many tests of `e2e`, with a data race | when `TestTheOperatorsCommands` failed, its clean-up waited for a command that was still running, and Go fails every test that runs beside a race | it stops that command first |
-| `TestARollupJoinsChangesAndLeavesAndNoOtherIsRefused` | [bug 4307](../bugs/4307-a-test-counts-on-a-leg-within-the-notice.md) | open |
+| `TestARollupJoinsChangesAndLeavesAndNoOtherIsRefused` | [bug 4307](../bugs/4307-a-test-counts-on-a-leg-within-the-notice.md) | it now counts the fee |
 | seeds 1004, 1053 and 1066, with a surety forced on | their users repeated a request with `waitFor` | not a case of the suite |
 | seeds 1022 and 1073, likewise | the judge lacked the rule of [bug 4376](../bugs/4376-surety-returns-to-a-replaced-operator.md) | not a case of the suite |
 
