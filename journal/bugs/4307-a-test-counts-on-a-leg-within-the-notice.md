@@ -1,8 +1,6 @@
 # 4307. The test of a rollup's life counts on a leg landing within a change's notice
 
 - **State:** fixed
-- **Kind:** weak test
-- **Known issue:** `TestARollupJoinsChangesAndLeavesAndNoOtherIsRefused` can fail on a starved host, where its shop rightly earns a fee.
 - **Found by:** that test, once, while the host withheld over 45% of the cores' time. It then passed.
 - **How it showed:** The shop had earned 150,215 gwei more than its 3 wei. That is half of the fee of the test's large leg.
 - **Cause:** The test makes the shop the fee recipient, sends that leg, and expects no fee. That holds only if the leg lands within

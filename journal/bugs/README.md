@@ -1265,7 +1265,7 @@ The command removes the last three from a bug that is no longer open.
 | 4304 | [On a starved host, settlement's nodes do not catch up in the test of wiped nodes](4304-settlement-falls-behind-on-a-starved-host.md) | open |
 | 4305 | [A scrape of a sequencer's metrics before its first tick panics](4305-a-scrape-before-the-first-tick-panics.md) | fixed |
 | 4306 | [A panic on the event loop's own goroutine hangs the node, and is never printed](4306-a-panic-hangs-the-node.md) | fixed |
-| 4307 | [The test of a rollup's life counts on a leg landing within a change's notice](4307-a-test-counts-on-a-leg-within-the-notice.md) | open |
+| 4307 | [The test of a rollup's life counts on a leg landing within a change's notice](4307-a-test-counts-on-a-leg-within-the-notice.md) | fixed |
 | 4310 | [Two seconds of failed reads delete an engine's receipts and logs, although no byte was lost](4310-passing-read-errors-delete-receipts.md) | fixed |
 | 4311 | [A successor takes whichever copy of an engine it meets first](4311-successor-takes-an-old-engine.md) | fixed |
 | 4312 | [`leave` hands on an engine's damaged database unchecked, and reports success](4312-leave-hands-on-a-damaged-engine.md) | fixed |
