@@ -64,6 +64,9 @@ type Remains struct {
 // engine is rebuilt from block 1, or from a copy of its state. So such a chain ends before the first block after that which no
 // disk has.
 func (s Salvage) Run() (*Remains, error) {
+	if err := s.mend(); err != nil {
+		return nil, err
+	}
 	empty := &StoppedDisk{Saved: machine.Checkpoint{Final: protocol.GenesisHeader(s.Genesis, s.Chain)}}
 	bases := slices.DeleteFunc(append(slices.Clone(s.Disks), empty), func(d *StoppedDisk) bool {
 		return !s.admits(s.idOf(&d.Saved.Final)) || !s.isCovered(&d.Saved.Final) || (d != empty && s.lacksAccounts(d))

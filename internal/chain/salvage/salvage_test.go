@@ -117,6 +117,35 @@ func TestARecoveryKeepsALegThatWasAcknowledged(t *testing.T) {
 	}
 }
 
+// Guarantees: G23.
+func TestARecoveryMendsABlockThatIsDamagedAtOtherBytesOnEveryDisk(t *testing.T) {
+	g, dir := genesis.Default(GenesisTime), t.TempDir()
+	legs := &protocol.Legs{After: protocol.Cursor{Block: 1}, Block: 1, Sequence: 9, Deadline: 40, Txs: [][]byte{Alice.Pay(0)}}
+	salvage := func(dirs ...string) *Remains {
+		s := Salvage{Genesis: g}
+		for _, dir := range dirs {
+			d, err := OpenStopped(disk.OS, g, 0, dir)
+			rulestest.Must(t, err)
+			t.Cleanup(func() { d.Close() })
+			s.Disks = append(s.Disks, d)
+		}
+		remains, err := s.Run()
+		rulestest.Must(t, err)
+		return remains
+	}
+	rulestest.Must(t, openAndSave(g, dir, legs))
+	whole, copies := salvage(dir), []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	for i, dir := range copies {
+		rulestest.Must(t, whole.Write(disk.OS, dir, 1<<20))
+		FlipBit(t, dir, legs.Txs[0], 10*i)
+	}
+	mended := t.TempDir()
+	rulestest.Must(t, salvage(copies...).Write(disk.OS, mended, 1<<20))
+	var hashes []common.Hash
+	rulestest.Must(t, salvage(mended).BlocksAfter(0, func(_ promise.BlockNumber, of []common.Hash) { hashes = of }))
+	WantHashes(t, hashes, legs.Txs...)
+}
+
 // open opens a data directory as the first chain's node does.
 func open(g *genesis.Genesis, dir string) (*store.Store, *machine.State, error) {
 	network := &config.Network{Genesis: g, Topology: config.Topology{Tuning: config.DefaultTuning()}}

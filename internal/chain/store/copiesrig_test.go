@@ -131,7 +131,7 @@ func (r *copiesRig) startKeepers(names ...string) {
 			Want(r.T, "error of "+name, <-ended, nil)
 		}
 		r.offer(name, map[string]func([]byte, io.Writer) error{
-			protocol.OldBlocks: k.ServeOldBlocks, protocol.ChainCheckpoint: k.ServeCheckpoint,
+			protocol.OldBlocks: k.ServeOldBlocks, protocol.BlockRemains: k.ServeRemains, protocol.ChainCheckpoint: k.ServeCheckpoint,
 			protocol.PrunedBefore: k.ServeFloor, protocol.PrunedTables: k.ServeIndex, protocol.CopiedBefore: k.ServeLastBefore,
 		})
 	}

@@ -116,6 +116,23 @@ func TestARebuildNeedsNoKeeperThatHasEveryBlock(t *testing.T) {
 	})
 }
 
+// Guarantees: G23.
+func TestABlockThatIsDamagedAtOtherBytesOnEveryDiskOutlivesTheChainsDisk(t *testing.T) {
+	withCopies(t, func(t *testing.T, r *copiesRig) {
+		r.grow(3)
+		r.stopChain()
+		r.stopKeepers(Members...)
+		for i, name := range Members {
+			FlipBit(t, r.copyDirs[name], paymentOf(2), 10*i)
+		}
+		r.startKeepers(Members...)
+		r.dir = t.TempDir()
+		r.startChain()
+		Want(t, "error", r.tryRebuild(), nil)
+		r.wantPayments(1)
+	})
+}
+
 func TestAChainNamesTheCommandIfNoCopyHasABlockThatItNeeds(t *testing.T) {
 	withCopies(t, func(t *testing.T, r *copiesRig) {
 		r.grow(3)

@@ -23,6 +23,7 @@ func (d *Store) transfers(ctx context.Context) map[string]func(argument []byte, 
 		protocol.PrunedTables: d.serveIndex,
 		protocol.EngineState:  d.state.Serve,
 		protocol.OldBlocks:    func(argument []byte, w io.Writer) error { return copies.ServeOldBlocks(d.Blocks, argument, w) },
+		protocol.BlockRemains: func(argument []byte, w io.Writer) error { return copies.ServeRemains(d.Blocks, argument, w) },
 		protocol.ChainCheckpoint: func(_ []byte, w io.Writer) error {
 			saved := d.saved.Load()
 			err := copies.ServeCheckpoint(d.CheckpointPath(), w)

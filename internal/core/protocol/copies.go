@@ -33,6 +33,8 @@ const (
 	// them back. It starts with a block that is named by its hash, and goes from parent to parent while the sender has
 	// them.
 	OldBlocks = "old-blocks"
+	// BlockRemains names the transfer in which a node gives another what damage has left of a block, which is named by its number.
+	BlockRemains = "block-remains"
 	// PrunedBefore names the transfer in which a keeper tells a chain before which block it has pruned its copy.
 	PrunedBefore = "pruned-before"
 	// FirstBlock names the transfer in which a node of an EVM chain tells the other the first block that it serves.

@@ -3,6 +3,7 @@ package disk
 import (
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 )
 
@@ -31,8 +32,19 @@ type Remains struct {
 	Bytes []byte
 	// Length is the record's length, or 0 if its header is damaged too.
 	Length int
-	// Matches reports whether some bytes have the record's checksum. It is nil if Length is 0.
-	Matches func(record []byte) bool
+	// Sum is the checksum in the record's header, and Seed is its initial value on that disk.
+	Sum, Seed uint32
+}
+
+// Matches reports whether some bytes have the record's checksum.
+func (r *Remains) Matches(record []byte) bool {
+	return crc32.Update(r.Seed, castagnoli, record) == r.Sum
+}
+
+// MayHaveLength reports whether the record can have had that length.
+func (r *Remains) MayHaveLength(length int) bool {
+	before := len(r.Bytes) - length - headerBytes
+	return 0 <= before && before < pageBytes && (r.Length == 0 || r.Length == length)
 }
 
 // Remains returns what is left of a record that is a hole, which may be nothing.
@@ -53,8 +65,7 @@ func (l *Log) Remains(number uint64) (r Remains) {
 			break
 		}
 		if header := r.Bytes[start-hole.start:]; int64(binary.LittleEndian.Uint32(header)) == length {
-			sum := binary.LittleEndian.Uint32(header[4:])
-			r.Length, r.Matches = int(length), func(record []byte) bool { return s.checksum(number, record) == sum }
+			r.Length, r.Sum, r.Seed = int(length), binary.LittleEndian.Uint32(header[4:]), s.checksum(number)
 		}
 	}
 	return r

@@ -40,11 +40,12 @@ func (l *Log) Mend(ctx context.Context, number uint64, peers []Peer) []byte {
 			return err
 		})
 	}
-	return combine(copies, own.Matches)
+	return Combine(copies, own.Matches)
 }
 
-// combine lets the copies vote. A lost sector reads as zeros, and two of them agree, so in a second round zeros have no vote.
-func combine(copies [][]byte, matches func([]byte) bool) []byte {
+// Combine returns the record that matches, from damaged copies of one length, or nil. It lets the copies vote. A lost sector
+// reads as zeros, and two of them agree, so in a second round zeros have no vote.
+func Combine(copies [][]byte, matches func([]byte) bool) []byte {
 	if record := combineByVotes(copies, matches, true); record != nil {
 		return record
 	}

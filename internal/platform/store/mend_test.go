@@ -19,7 +19,7 @@ func TestLostSectorsThatOverlapDoNotOutvoteAnIntactCopy(t *testing.T) {
 	}
 	for _, starts := range [][3]int{{0, sector, 3 * sector}, {0, 0, 3 * sector}, {3 * sector, 100, 2000}, {0, 3000, 6000}} {
 		copies := [][]byte{without(starts[0]), without(starts[1]), without(starts[2])}
-		if combine(copies, func(b []byte) bool { return bytes.Equal(b, record) }) == nil {
+		if Combine(copies, func(b []byte) bool { return bytes.Equal(b, record) }) == nil {
 			t.Errorf("with sectors lost at %v, the record is not mended", starts)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -16,7 +17,7 @@ import (
 var ErrMismatch = errors.New("the log records do not match the block's hash")
 
 // Add stores a block that another node has sent, and makes it current. It first checks the header and every
-// transaction against the block's hash. The block is durable after the next Sync.
+// transaction against the block's hash. The block is durable after the next Sync. A read-only Store keeps it in memory.
 func (s *Store) Add(id ID, records [][]byte) error {
 	if !s.matches(id, records) {
 		return fmt.Errorf("block %d: %w", id.Number, ErrMismatch)
@@ -71,6 +72,9 @@ func (s *Store) logWithRoom() (*blockLog, error) {
 	}
 	options := s.options
 	options.SegmentBytes, options.MaxSyncDelay = sideSegmentBytes, sideSyncDelay
+	if options.ReadOnly {
+		options.FS, options.ReadOnly = memfs.New(), false
+	}
 	l, err := s.createLog(options)
 	if err != nil {
 		return nil, err

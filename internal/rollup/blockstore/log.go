@@ -24,6 +24,7 @@ type blockLog struct {
 	unsealed []*Block // in the order of their first records
 	holes    uint64   // how many records could not be read
 	failed   error
+	highest  promise.BlockNumber // of any record, even one that belongs to no whole block
 }
 
 func newBlockLog(log *disk.Log, dir string) *blockLog {
@@ -59,11 +60,11 @@ func (l *blockLog) index(g *genesis.Genesis, found func(*Block)) error {
 
 // indexRecord adds one record to its block, and returns the block if the record completes it.
 func (l *blockLog) indexRecord(g *genesis.Genesis, record uint64) (*Block, error) {
-	prefix := make([]byte, prefixBytes)
-	if err := l.ReadAt(record, prefix, 0); err != nil {
+	p, err := l.part(record)
+	if err != nil {
 		return nil, err
 	}
-	p := Part{readPrefix(&wire.Reader{Rest: prefix}), l.Log, record}
+	l.highest = max(l.highest, p.Start.Block)
 	if p.Kind == WithdrawalRecord {
 		l.withdraw(p.Start.Block)
 		return nil, nil
@@ -95,6 +96,12 @@ func (l *blockLog) indexRecord(g *genesis.Genesis, record uint64) (*Block, error
 		b.resume = l.unsealed[0].Parts[0].record
 	}
 	return b, nil
+}
+
+func (l *blockLog) part(record uint64) (Part, error) {
+	prefix := make([]byte, prefixBytes)
+	err := l.ReadAt(record, prefix, 0)
+	return Part{readPrefix(&wire.Reader{Rest: prefix}), l.Log, record}, err
 }
 
 // blockFor returns the unsealed block that a part begins or continues. It returns nil if the earlier parts are missing.

@@ -109,5 +109,6 @@ func (s *Store) trim(l *blockLog) (resume uint64, isEmpty bool) {
 		l.sealed[0] = nil // This lets the garbage collector free the block.
 		l.sealed = l.sealed[1:]
 	}
-	return resume, len(l.sealed) == 0
+	mayMendABlock := l.holes > 0 && l.highest+interleaving >= s.floor
+	return resume, len(l.sealed) == 0 && !mayMendABlock
 }

@@ -12,8 +12,8 @@
 //     become final. Both can be found by their hash until they are pruned.
 //   - At most one block of each number is current, and only that one can be found by its number.
 //
-// record.go and compress.go have the format, log.go indexes one log, read.go reads blocks, add.go takes copied ones, and prune.go frees
-// old ones.
+// record.go and compress.go have the format, log.go indexes one log, read.go reads blocks, add.go takes copied ones, mend.go joins
+// damaged ones, and prune.go frees old ones.
 package blockstore
 
 import (
@@ -135,7 +135,7 @@ func (s *Store) FollowNew() (*disk.Log, error) {
 
 // createLog opens a log whose directory has a higher number than all others.
 func (s *Store) createLog(options disk.Options) (*blockLog, error) {
-	dirs, err := disk.ListDirs(s.options.FS, s.dir)
+	dirs, err := disk.ListDirs(options.FS, s.dir)
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@
 //
 // Every transfer is fetched by the node that wants the data, on a connection of its own. feed.go is the chain's side of
 // the stream of new blocks, and follow.go the keeper's. repair.go copies older blocks and the checkpoint, either way.
-// state.go keeps the state of an EVM chain's engine.
+// mend.go joins the damaged copies of a block. state.go keeps the state of an EVM chain's engine.
 // keeper.go runs a keeper, holding.go says whether its copy is whole, and peers.go completes it while the chain is away.
 package copies
 

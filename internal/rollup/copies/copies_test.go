@@ -89,6 +89,8 @@ func (s *source) fetch(ctx context.Context, _, name string, argument []byte, rea
 			out.CloseWithError(s.feed.Serve(ctx, argument, out))
 		case protocol.OldBlocks:
 			out.CloseWithError(ServeOldBlocks(s.store, argument, out))
+		case protocol.BlockRemains:
+			out.CloseWithError(ServeRemains(s.store, argument, out))
 		case "nothing":
 		default:
 			out.CloseWithError(rlp.Encode(out, &checkpointHead{Final: *s.saved.Load()}))

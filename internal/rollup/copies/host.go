@@ -51,6 +51,7 @@ type host struct {
 // keeperTransfers lists what a keeper serves, by the name of the transfer.
 var keeperTransfers = map[string]func(*Keeper, []byte, io.Writer) error{
 	protocol.OldBlocks:       (*Keeper).ServeOldBlocks,
+	protocol.BlockRemains:    (*Keeper).ServeRemains,
 	protocol.PrunedTables:    (*Keeper).ServeIndex,
 	protocol.PrunedBefore:    (*Keeper).ServeFloor,
 	protocol.OldestCopied:    (*Keeper).ServeOldest,

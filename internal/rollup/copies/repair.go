@@ -128,12 +128,18 @@ type Hole struct {
 // Fill is like Repair, but skips nothing, and ends at the first hole that it cannot fill. What it adds is durable.
 func (r *Repairer) Fill(ctx context.Context, first promise.BlockNumber, last blockstore.ID) (*Hole, error) {
 	wanted, hole := span{last, max(first, 1)}, new(Hole)
+	var deniers []string // the peers that lack the hole's block
 	for asked := 0; r.skipPresent(&wanted); asked++ {
 		if hole.ID != wanted.Last {
-			hole, asked = &Hole{ID: wanted.Last}, 0
+			hole, asked, deniers = &Hole{ID: wanted.Last}, 0, nil
 		}
-		if asked == len(r.peers) {
-			return hole, nil
+		if asked >= len(r.peers) {
+			if err := r.mend(ctx, hole.ID, deniers); IsDiskError(err) {
+				return nil, err
+			} else if err != nil {
+				return hole, nil
+			}
+			continue
 		}
 		argument := protobuf.Encode(&wanted)
 		read := func(in *bufio.Reader) error { return r.receive(in, &wanted) }
@@ -143,6 +149,8 @@ func (r *Repairer) Fill(ctx context.Context, first promise.BlockNumber, last blo
 		}
 		if err != nil {
 			hole.Failures = append(hole.Failures, err)
+		} else {
+			deniers = append(deniers, r.peers[0])
 		}
 		if hole.ID == wanted.Last {
 			r.peers = append(r.peers[1:], r.peers[0])
@@ -172,16 +180,11 @@ func (r *Repairer) receive(in *bufio.Reader, wanted *span) error {
 			return nil
 		}
 		records, err := r.readBlock(in)
-		if err == nil && r.Check != nil {
-			err = r.checkSeal(records[len(records)-1])
+		if err == nil {
+			err = r.add(wanted.Last, records)
 		}
 		if err != nil {
 			return err
-		}
-		if err := r.store.Add(wanted.Last, records); errors.Is(err, blockstore.ErrMismatch) {
-			return err
-		} else if err != nil {
-			return OwnDisk(err)
 		}
 		next := wanted.Last.Number - 1
 		if !r.skipPresent(wanted) || wanted.Last.Number != next {
@@ -190,12 +193,22 @@ func (r *Repairer) receive(in *bufio.Reader, wanted *span) error {
 	}
 }
 
-func (r *Repairer) checkSeal(encoded []byte) error {
-	seal, err := blockstore.Decode(encoded)
-	if err != nil {
+// add checks a block, and adds it to the Store.
+func (r *Repairer) add(id blockstore.ID, records [][]byte) error {
+	if r.Check != nil {
+		seal, err := blockstore.Decode(records[len(records)-1])
+		if err == nil {
+			err = r.Check(&seal.Header)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	err := r.store.Add(id, records)
+	if errors.Is(err, blockstore.ErrMismatch) {
 		return err
 	}
-	return r.Check(&seal.Header)
+	return OwnDisk(err)
 }
 
 // readBlock reads log records up to a seal.

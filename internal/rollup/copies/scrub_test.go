@@ -4,14 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestARepairerFindsDamageThatNobodyReads(t *testing.T) {
@@ -63,11 +61,8 @@ func TestABlockThatIsDamagedAtOtherBytesInEveryCopyIsMended(t *testing.T) {
 	fetch := func(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error {
 		return (&source{store: stores[from]}).fetch(ctx, from, name, argument, read)
 	}
-	knownbug.Expect(t, 4301, func() error {
-		hole, err := NewRepairer(stores["a"], &s.genesis.Chains[0], fetch, []string{"b", "c"}).Fill(t.Context(), 0, only)
-		if check(t, err); hole != nil {
-			return errors.New("the block is gone, although every byte of it is on two disks")
-		}
-		return nil
-	})
+	hole, err := NewRepairer(stores["a"], &s.genesis.Chains[0], fetch, []string{"b", "c"}).Fill(t.Context(), 0, only)
+	if check(t, err); hole != nil {
+		t.Error("the block is gone, although every byte of it is on two disks")
+	}
 }
