@@ -202,6 +202,30 @@ func TestMembersThatAreReplacedInTurnKeepTheRootsOfPrunedBlocks(t *testing.T) {
 	awaitExcerpts(t, g, archiveWithAGap(t, g, networkOfRoots(t, g, handlerOf(g, member)), member, 37), 37)
 }
 
+// Guarantees: G23, G37.
+func TestADamagedRootDoesNotSpreadToANewDisk(t *testing.T) {
+	t.Parallel()
+	g, dir := gameWithALegInEachBlock(t), t.TempDir()
+	sound := storetest.FilledStore(t, g, 1, g.Height)
+	rootsAt := func(s *Store) []byte { return ask(t, handlerOf(g, s), api.RootsPath+"?first=1&last=128") }
+	want := rootsAt(sound)
+	storetest.Fill(t, g, dir, 1, g.Height)
+	paths, _ := filepath.Glob(filepath.Join(dir, "*", "*.roots"))
+	file, err := os.ReadFile(paths[0])
+	file[bytes.Index(file, want)+100] ^= 1
+	must(t, errors.Join(err, os.WriteFile(paths[0], file, 0o600)))
+	damaged, successor := storetest.OpenStore(t, g, dir, 1), storetest.OpenStore(t, g, t.TempDir(), 1)
+	defer damaged.Close()
+	defer successor.Close()
+	_, err = successor.Pull(t.Context(), sourceOf(sound, intact), time.Minute)
+	must(t, err)
+	successor.ConsultMembers(networkOfRoots(t, g, handlerOf(g, damaged), handlerOf(g, sound)), "settlement-9")
+	repairUntil(t, successor, func() bool { return bytes.HasSuffix(rootsAt(successor), want[128:]) })
+	if !bytes.Equal(rootsAt(successor), want) {
+		t.Error("the new disk has the damaged root")
+	}
+}
+
 // Guarantees: G37.
 func TestAGapIsBridgedThoughEveryMemberLacksOrHasDamagedSomeRoot(t *testing.T) {
 	t.Parallel()

@@ -34,7 +34,7 @@ func (r *rootFiles) merge(span store.Span, read func(store.Span) ([][]byte, erro
 	return nil
 }
 
-// commonestRoots merges runs of roots of one length. The files have no checksums, so a damaged root can only be outvoted.
+// commonestRoots merges runs of roots of one length. One that release 6 has written has no checksum, and can only be outvoted.
 func commonestRoots(versions [][]byte) (roots []byte, hasAny bool) {
 	type root = [rootBytes]byte
 	for offset := 0; len(versions) > 0 && offset < len(versions[0]); offset += rootBytes {

@@ -2,12 +2,14 @@ package verdictstore
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -21,13 +23,15 @@ import (
 const (
 	rootsDir  = "record-roots"
 	rootBytes = 32
+	sumBytes  = 4
 	// rootsPerFile roots take 2 MiB, and keptRoots last 24 days at a block a second. An archive keeps all.
 	rootsPerFile = 1 << 16
 	keptRoots    = 32 * rootsPerFile
 )
 
 // rootFiles holds the root of each block at an offset that follows from its number. A root that is not known reads as zeros.
-// The files have no checksums, since whoever uses roots checks them against the peaks of a later block.
+// So does a damaged one, which would otherwise spread to each new disk. The roots' checksums follow them in the same file. Release 6
+// wrote none, which reads as 0, so whoever uses roots also checks them against the peaks of a later block.
 type rootFiles struct {
 	fsys     disk.FS
 	dir      string
@@ -46,6 +50,18 @@ func firstFileOf(span store.Span) store.Span {
 
 func offsetOfRoot(number uint64) int64 { return int64(number % rootsPerFile * rootBytes) }
 
+func offsetOfSum(number uint64) int64 {
+	return rootsPerFile*rootBytes + int64(number%rootsPerFile*sumBytes)
+}
+
+// sumOf returns the checksum of a root, which is 0 for one that is not known.
+func sumOf(root []byte) uint32 {
+	if [rootBytes]byte(root) == [rootBytes]byte{} {
+		return 0
+	}
+	return crc32.ChecksumIEEE(root)
+}
+
 // read returns the roots of firstFileOf a span, which is not empty. Those that the disk cannot read are not known.
 func (r *rootFiles) read(span store.Span) ([]byte, error) {
 	roots := make([]byte, (firstFileOf(span).Last+1-span.First)*rootBytes)
@@ -56,13 +72,16 @@ func (r *rootFiles) read(span store.Span) ([]byte, error) {
 		return nil, err
 	}
 	defer f.Close()
-	switch _, err := f.ReadAt(roots, offsetOfRoot(span.First)); {
-	case disk.IsDamage(err):
-		clear(roots)
-	case err != nil && !errors.Is(err, io.EOF):
-		return nil, err
+	sums := make([]byte, len(roots)/rootBytes*sumBytes)
+	_, err = disk.ReadAround(f, roots, offsetOfRoot(span.First))
+	_, errOfSums := disk.ReadAround(f, sums, offsetOfSum(span.First))
+	for root := range slices.Chunk(roots, rootBytes) {
+		if sum := binary.BigEndian.Uint32(sums); sum != 0 && sum != sumOf(root) {
+			clear(root)
+		}
+		sums = sums[sumBytes:]
 	}
-	return roots, nil
+	return roots, errors.Join(err, errOfSums)
 }
 
 // write durably stores the roots of consecutive blocks. A full disk does without them, since other nodes have them too.
@@ -82,7 +101,13 @@ func (r *rootFiles) writeToOneFile(first uint64, roots []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteAt(roots, offsetOfRoot(first))
+	var sums []byte
+	for root := range slices.Chunk(roots, rootBytes) {
+		sums = binary.BigEndian.AppendUint32(sums, sumOf(root))
+	}
+	if _, err = f.WriteAt(roots, offsetOfRoot(first)); err == nil {
+		_, err = f.WriteAt(sums, offsetOfSum(first))
+	}
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil || !isNew {
 		return err
 	}
