@@ -6,7 +6,9 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 	"sort"
+	"syscall"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
@@ -52,14 +54,20 @@ func (f *Files) saveTermStarts(state *stateDir, upTo EntryID) error {
 	if last.Term >= upTo.Term || termAt(upTo.Index) != upTo.Term {
 		return nil
 	}
+	starts := slices.Clone(state.termStarts)
 	for last.Term < upTo.Term && last.Index < upTo.Index {
 		from := max(last.Index+1, f.log.First())
 		index := from + uint64(sort.Search(int(upTo.Index-from), func(i int) bool { return termAt(from+uint64(i)) > last.Term }))
 		last = EntryID{Index: index, Term: max(termAt(index), last.Term)}
-		state.termStarts = append(state.termStarts, last)
+		starts = append(starts, last)
 	}
-	state.termStarts = state.termStarts[max(0, len(state.termStarts)-maxTermStarts):]
-	return disk.WriteFileOn(f.fs, f.statePath(state.number, termsFile), func(w io.Writer) error {
-		return binary.Write(w, binary.BigEndian, state.termStarts)
+	starts = starts[max(0, len(starts)-maxTermStarts):]
+	err := disk.WriteFileOn(f.fs, f.statePath(state.number, termsFile), func(w io.Writer) error {
+		return binary.Write(w, binary.BigEndian, starts)
 	})
+	if errors.Is(err, syscall.ENOSPC) { // The checkpoint may need no new space, and frees some. The next one tries again.
+		return nil
+	}
+	state.termStarts = starts
+	return err
 }
