@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protobuf"
@@ -30,6 +31,8 @@ type AdminRequest struct {
 	HandOver bool                    `pb:"2"` // makes the leader hand over
 	To       string                  `pb:"3"` // the successor in a hand-over, or empty for the best replica
 	Override *protocol.OverrideOrder `pb:"4"` // if set, is passed on to settlement, unless the replica serves
+	// Spared names the sequencers that the operator has not given up. A follower of one of those leaves the Override to its leader.
+	Spared []string `pb:"5"`
 }
 
 // An AdminStatus is a replica's state just before the replica carried out an AdminRequest.
@@ -40,6 +43,8 @@ type AdminStatus struct {
 	Leader      string        `pb:"4"` // the replica that this one follows, or itself, or empty
 	Log         protocol.Era  `pb:"5"` // the era in which the replica's log began
 	Incarnation uint64        `pb:"6"`
+	// KnowsSpared is false in release 6, which refuses a request with AdminRequest.Spared.
+	KnowsSpared bool `pb:"7"`
 }
 
 // AdminStatus returns the replica's state for the operator.
@@ -51,6 +56,7 @@ func (s *Sequencer) AdminStatus() AdminStatus {
 		Leader:      s.Replica.Leader(),
 		Log:         s.log.Era,
 		Incarnation: s.Replica.Trust().Incarnation,
+		KnowsSpared: true,
 	}
 }
 
@@ -108,7 +114,9 @@ func (s *Sequencer) handleAdminRequest(request *AdminRequest, done chan<- error)
 	case request.HandOver:
 		done <- s.Replica.HandOver(request.To, raftlog.HandOverPatience)
 	case request.Override != nil:
-		if !s.Serving() { // The order may have been signed long ago. The status tells the operator.
+		leader := s.Replica.Leader()
+		followsSpared := leader != s.Replica.Self && slices.Contains(request.Spared, leader)
+		if !s.Serving() && !followsSpared { // The order may have been signed long ago. The status tells the operator.
 			s.OrderOverride(request.Override)
 		}
 		done <- nil

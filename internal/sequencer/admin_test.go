@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,4 +39,25 @@ func FuzzAdminRequest(f *testing.F) {
 			t.Fatalf("%+v was answered %d times", request, len(done))
 		}
 	})
+}
+
+// Guarantees: G33.
+func TestAFollowerPassesNoOverrideOnUnlessItsLeaderIsGivenUp(t *testing.T) {
+	for _, isGivenUp := range []bool{false, true} {
+		c := newCluster(t)
+		leader := c.leader()
+		follower := c.replicas[slices.IndexFunc(c.replicas, func(r *replica) bool { return r != leader })]
+		request := &AdminRequest{Override: new(protocol.OverrideOrder), Spared: []string{follower.name}}
+		if !isGivenUp {
+			request.Spared = append(request.Spared, leader.name)
+		}
+		follower.handleAdminRequest(request, make(chan error, 1))
+		isPassedOn := slices.ContainsFunc(c.inFlight, func(e envelope) bool {
+			want, isWant := e.message.(*protocol.WantSettlementStatus)
+			return isWant && want.Eras != nil && want.Eras.Override != nil
+		})
+		if isPassedOn != isGivenUp {
+			t.Errorf("the leader is given up: %t, and the order is passed on: %t", isGivenUp, isPassedOn)
+		}
+	}
 }

@@ -219,10 +219,14 @@ func (o *Operator) orderOverride(
 	if err := o.checkStillDue(ctx, order, without); err != nil {
 		return sequencer.AdminStatus{}, err
 	}
+	request := sequencer.AdminRequest{Override: order}
+	if !slices.ContainsFunc(statuses, func(s sequencer.AdminStatus) bool { return !s.KnowsSpared }) {
+		request.Spared = slices.DeleteFunc(o.network.Names(config.Sequencer), func(name string) bool { return slices.Contains(without, name) })
+	}
 	ctx, cancel := context.WithTimeout(ctx, overrideWait)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
-		statuses, _ = o.sendToAll(ctx, sequencer.AdminRequest{Override: order}) // Those that fail are asked again.
+		statuses, _ = o.sendToAll(ctx, request) // Those that fail are asked again.
 		for _, status := range statuses {
 			if status.Serving && status.Log > order.Replaces {
 				return status, nil

@@ -177,3 +177,20 @@ func TestAnOverrideThatIsSignedLateIsCheckedAgain(t *testing.T) {
 	}
 	cases.Wait()
 }
+
+func TestAnOverrideNamesTheSparedSequencersOnlyToThoseThatKnowOfThem(t *testing.T) {
+	t.Parallel()
+	for knows, want := range map[bool][]string{true: {"sequencer-1", "sequencer-2"}, false: nil} {
+		operator := operatorOfReplicas(t, func(request *sequencer.AdminRequest, status *sequencer.AdminStatus) error {
+			status.KnowsSpared = knows || status.Name == "sequencer-1"
+			if request.Override != nil {
+				if status.Serving, status.Log = true, 1; !slices.Equal(request.Spared, want) {
+					t.Errorf("the order spares %v, want %v", request.Spared, want)
+				}
+			}
+			return nil
+		})
+		sign := func(context.Context, *protocol.OverrideOrder) error { return nil }
+		must(operator.orderOverride(t.Context(), must(operator.pollStatuses(t.Context())), sign, []string{"sequencer-3"}))
+	}
+}
