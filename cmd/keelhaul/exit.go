@@ -21,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // balancesPerTx keeps an operator transaction within record.MaxSplitBytes.
@@ -40,7 +41,8 @@ type chainExit struct {
 	// keepsState says that no balance moves, since they go on elsewhere, or since the chain has brought ether of its own.
 	keepsState bool
 
-	follower *outsider.Follower // nil if no node of the chain is up
+	follower *outsider.Follower  // nil if no node of the chain is up
+	readAt   promise.BlockNumber // the block at which the chain was last asked about an address
 }
 
 // exitStatus is the part of a chain's keelhaul_getTransit that concerns its exit.

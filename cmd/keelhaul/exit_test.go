@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/outsider"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -77,6 +78,34 @@ func TestALeavingChainMovesWhatItsOwnersReallyHave(t *testing.T) {
 		if err != nil || len(due) != 1 || due[0].Balance.Uint64() != c.moved {
 			t.Errorf("%s: got %v, %v", c.name, due, err)
 		}
+	}
+}
+
+// The first address is unchanged, and the second has begun to spend since the follower's block, which the chain has pruned.
+func TestALeavingChainIsReadAlthoughItsStateIsPrunedMeanwhile(t *testing.T) {
+	status := exitStatus{Supply: hexutil.U256{207}}
+	e := newExit(t, status)
+	atBlock200 := func(answers ...string) jsonrpc.Method {
+		return func(_ context.Context, p jsonrpc.Params) (any, error) {
+			var address common.Address
+			var block hexutil.Uint64
+			if err := p.Bind(&address, &block); err != nil || block != 200 {
+				return nil, refusal.Pruned.Because("the state after block %d", block)
+			}
+			return answers[address[0]-1], nil
+		}
+	}
+	server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+		"eth_getBlockByNumber":    func(context.Context, jsonrpc.Params) (any, error) { return map[string]string{"number": "0xc8"}, nil },
+		"eth_getBalance":          atBlock200("0x64", "0x5", "0x7"),
+		"eth_getCode":             atBlock200("0x", "0x", "0x00"),
+		"eth_getTransactionCount": atBlock200("0x0", "0x1", "0x1"),
+	}))
+	defer server.Close()
+	e.gateways, e.mayAbandon = []string{server.URL}, uint256.Int{7}
+	due, err := e.balances(t.Context(), &status)
+	if err != nil || len(due) != 2 || due[0].Balance.Uint64() != 100 || due[1].Balance.Uint64() != 100 {
+		t.Errorf("got %v, %v", due, err)
 	}
 }
 

@@ -15,10 +15,12 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // This file accounts for every wei of a leaving chain's supply: it moves to its owner, the EVM has burned it, or it is a loss
@@ -130,22 +132,33 @@ func (e *chainExit) evmBalance(ctx context.Context, a ledger.Account) (owned, lo
 	if len(code) > 0 {
 		return uint256.Int{}, owned, err
 	}
+	var nonce hexutil.Uint64
+	if head, _ := e.follower.Head(); err == nil && e.readAt > head.Number && owned.Lt(&a.Balance) {
+		err = e.read(ctx, &nonce, "eth_getTransactionCount", a.Address)
+	}
+	if nonce > 0 { // It has signed its first transaction since the follower's block.
+		return a.Balance, locked, err
+	}
 	if owned.Gt(&a.Balance) { // Only the follower's figure is checked against the record.
 		owned = a.Balance
 	}
 	return owned, locked, err
 }
 
-// read asks the chain about an address, at the follower's block. It tries one gateway after another for a while, since each
-// limits the rate of calls.
+// read asks the chain about an address, at the follower's block, or at a later final one once that is pruned. No balance of a chain
+// at rest differs there. It tries one gateway after another for a while, since each limits the rate of calls.
 func (e *chainExit) read(ctx context.Context, result any, method string, address common.Address) error {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	head, _ := e.follower.Head()
-	for {
+	for e.readAt = max(e.readAt, head.Number); ; {
 		endpoint, _ := url.JoinPath(e.gateways[0], "chain", e.name) // follow has parsed the URL.
 		attempt, endAttempt := context.WithTimeout(ctx, 10*time.Second)
-		err := jsonrpc.Call(attempt, endpoint, result, method, address, hexutil.Uint64(head.Number))
+		err := jsonrpc.Call(attempt, endpoint, result, method, address, hexutil.Uint64(e.readAt))
+		var final struct{ Number hexutil.Uint64 }
+		if errors.Is(err, refusal.Pruned) && jsonrpc.Call(attempt, endpoint, &final, "eth_getBlockByNumber", "finalized", false) == nil {
+			e.readAt = max(e.readAt, promise.BlockNumber(final.Number))
+		}
 		if endAttempt(); err == nil || ctx.Err() != nil {
 			return err
 		}
