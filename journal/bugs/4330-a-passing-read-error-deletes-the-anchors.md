@@ -7,3 +7,5 @@
 - **Fix:** The start fails, and leaves the file alone. The error says to delete it only if the disk will never read it.
 - **Cost:** Bad sectors in both slots need the operator.
 - **Test:** `TestAnUnreadableSectorOfAnAnchorCostsNoMoreThanItsSlot`
+- **Elsewhere:** A member's anchor of the record does not share this. One that cannot be read counts as lost for that start, but is written only
+  once the member has caught up, and so with a later block. `TestAPassingReadErrorLeavesTheAnchorAsItWas` shows that the next start finds it.

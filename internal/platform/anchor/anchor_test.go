@@ -2,6 +2,7 @@ package anchor
 
 import (
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -77,5 +78,30 @@ func TestAMissingOrDamagedAnchorIsLost(t *testing.T) {
 func TestAnAnchorInsideTheDataDirectoryIsRefused(t *testing.T) {
 	if _, err := Open(memfs.New(), "/data/anchors/a", "/data"); err == nil {
 		t.Error("it was accepted")
+	}
+}
+
+// An unreadableFS fails each read of a file.
+type unreadableFS struct{ disk.FS }
+
+type unreadableFile struct{ disk.File }
+
+func (fsys unreadableFS) OpenFile(path string, flags int) (disk.File, error) {
+	f, err := fsys.FS.OpenFile(path, flags)
+	return unreadableFile{f}, err
+}
+
+func (unreadableFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
+func TestAPassingReadErrorLeavesTheAnchorAsItWas(t *testing.T) {
+	fsys := memfs.New()
+	if err := open(t, fsys).Advance(pointAt(7)); err != nil {
+		t.Fatal(err)
+	}
+	if !open(t, unreadableFS{fsys}).Lost {
+		t.Error("an anchor that cannot be read vouches for its disk")
+	}
+	if f := open(t, fsys); f.Lost || f.AtStart != pointAt(7) {
+		t.Errorf("the next start finds %+v", f.AtStart)
 	}
 }
