@@ -141,6 +141,9 @@ func (p *Plan) noteEther(chain int, o transit.Outcome) error {
 	if o.LacksSurety {
 		p.term("makes no promise on %s until its surety is paid again, with keelhaul collateral deposit --surety %[1]s", name)
 	}
+	if o.KeepsCap {
+		p.term("keeps the cap on withdrawals from %s, whose surety is undone; pay that again, or raise the cap", name)
+	}
 	if !o.Spent.IsZero() {
 		p.undoesFinality = true
 		p.loss("%s wei of undone deposits from %s that were spent: the escrow and the bond give that up, and the operator owes "+

@@ -10,5 +10,6 @@
 - **Fix:** On a chain with a surety, a split across an override is paid only by its receipt, as under release 5. A lost leg and a
   staged one leave the same record. So if the operator pays, a team gains, and if the surety does, an honest team pays for the
   operator's loss. To leave out only the blocks that opened after the override would narrow the first, and not end it.
-- **Cost:** There, a user who never got the receipt is not paid for such a split. The surety counts as of the report, so
-  a dishonest operator can escape this one payment by pledging a surety first. Release 5 never made that payment.
+  The surety first counted as of the report, so a dishonest operator escaped the payment by pledging 1 wei. From release 7 on, a first surety notes
+  its chain's last final block, and concerns only later ones. `TestASuretyThatIsPledgedAfterASplitDoesNotKeepItFromBeingPaid` failed before.
+- **Cost:** On a chain that had a surety at the time, a user who never got the receipt is not paid for such a split. Release 5 never made that payment.

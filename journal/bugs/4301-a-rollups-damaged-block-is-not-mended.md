@@ -1,11 +1,15 @@
 # 4301. A rollup's block that is damaged in every copy is gone, although its bytes survive
 
-- **State:** open
-- **Kind:** loss
-- **Known issue:** If a rollup's final block is damaged at the chain and at every member before any is repaired, its transactions are gone, even if the damage hit other bytes in each copy (G23).
+- **State:** fixed
 - **Found by:** reading the proof of [bug 1599](1599-what-no-disk-has-is-gone.md), which covers only the loss of the same bytes
 - **How it showed:** In a test, with one flipped bit in each of three copies.
-- **Cause:** A repair takes only whole blocks.
-- **Fix:** None was tried. `store.Log.Mend` does this for the record, whose block N is log record N on every disk. A rollup's block is several log records, whose numbers differ between the
-  disks, so the remains must first be matched by their neighbors.
-- **Test:** `TestABlockThatIsDamagedAtOtherBytesInEveryCopyIsMended` is expected to fail.
+- **Cause:** A repair took only whole blocks. So even three copies with three different damaged log records gave nothing. A member also deleted,
+  half a second after its start, any side log whose only block was damaged.
+- **Fix:** If no peer has a block, the repair asks each for what is left of it, in the new transfer `block-remains`. Log records have other
+  numbers on each disk, so the intact ones are matched by their prefixes. A damaged one is combined with the most similar one of each other disk, as the
+  record's blocks are, and checked by its checksum. The whole is then checked by the block's hash. `backup` does the same, and `recover` does it in memory.
+  A side log with damage stays until the floor has passed it.
+- **Cost:** One more transfer from each peer for each hole that stays. A node of release 6 offers no remains.
+- **Test:** `TestABlockIsMendedIfEachOfItsBytesIsOnSomeDisk`, `TestABlockThatIsDamagedAtOtherBytesInEveryCopyIsMended`,
+  `TestABlockThatIsDamagedAtOtherBytesOnEveryDiskOutlivesTheChainsDisk`, `TestARecoveryMendsABlockThatIsDamagedAtOtherBytesOnEveryDisk`
+- **Limit:** As for the record, some copy of a damaged log record must still have its header of 8 bytes, which has the checksum.

@@ -114,7 +114,7 @@ func (q *Service) getTransit(ctx context.Context, p jsonrpc.Params) (any, error)
 			if c.Surety != nil {
 				chains[i]["surety"], chains[i]["guarantor"] = wei(c.Surety.Amount), c.Surety.Guarantor
 			}
-			if c.Surety != nil && c.Book != nil {
+			if c.IsCapped() {
 				chains[i]["allowance"], chains[i]["atCap"] = wei(c.Allowance()), describeAtCap(c)
 			}
 		}

@@ -51,7 +51,7 @@ func (q *Service) getWithdrawals(ctx context.Context, p jsonrpc.Params) (any, er
 			"available": wei(s.Transit.Withdrawable(s.Rules(), chain)), "withdrawals": listed, "prunedUpTo": quantity(ws.ForgottenUpTo),
 			"finalBlock": quantity(s.Chains[chain].Final.Header.Number), "settlementBlock": quantity(s.Height),
 		}
-		if c.Surety != nil {
+		if c.IsCapped() {
 			result["allowance"] = wei(c.Allowance())
 		}
 		return result, nil

@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
 )
 
 // This file has the parts of step 3 that replace the operator's key, and retire a signing key.
@@ -82,19 +83,19 @@ func (a *blockApplier) passOnSureties() {
 }
 
 // operatedAtAPledge reports whether a key was the operator's at some deposit to a chain's surety. The deposit's signature tells
-// that, even after a recovery has named an operator with no transaction. But one that is inherited was signed for another network.
+// that, in the domain of this network or of a predecessor. If the signature is lost, any former operator counts, since the present one
+// can give a surety back, and a thief would not.
 func (s *State) operatedAtAPledge(key common.Address, chain string) bool {
-	named := s.genesis.Operator
 	for i := range s.OperatorTxs {
-		switch tx := &s.OperatorTxs[i]; {
-		case tx.Kind == record.SetOperator:
-			named = tx.Signer
-		case tx.Kind != record.DepositSurety || tx.Chain.Name != chain:
-		case tx.IsFrom(s.domain, key), named == key && !s.isAuthorized(tx):
-			return true
+		tx := &s.OperatorTxs[i]
+		for by := range issuer(len(s.predecessors()) + 1) {
+			if tx.Kind == record.DepositSurety && tx.Chain.Name == chain && tx.IsFrom(s.domainOf(by), key) {
+				return true
+			}
 		}
 	}
-	return false
+	isUnsignedPledge := func(u transit.Unannounced) bool { return u.From == key && u.Purpose == transit.ForSurety(chain) }
+	return s.genesis.EverOperated(key) && slices.ContainsFunc(s.Transit.Unannounced(), isUnsignedPledge)
 }
 
 // namesStolenSigner reports whether a RetireSigner says that its key is stolen.

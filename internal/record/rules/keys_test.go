@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -176,5 +177,33 @@ func TestTheSuretyOfAnOperatorThatARecoveryHasNamedGoesToTheNextOne(t *testing.T
 	g.EndBlock()
 	if old, present := g.Ledger.Balance(rulestest.Bob), g.Ledger.Balance(rulestest.AddressOf(next)); !old.IsZero() || present.Uint64() != 300 {
 		t.Errorf("the old key has got %s wei, and the present one %s", &old, &present)
+	}
+}
+
+// Guarantees: G51.
+func TestAnInheritedSuretyOfAnOperatorThatARecoveryHasNamedGoesToTheNextOne(t *testing.T) {
+	for _, isAnnouncementLost := range []bool{false, true} {
+		recovered := rulestest.SmallGenesis()
+		recovered.Operators = []genesis.OperatorChange{{Address: rulestest.Bob}}
+		old, ofQuay := rulestest.NewGame(t, recovered, t.TempDir()), &record.ChainTerms{Name: recovered.Chains[rulestest.Quay].Name}
+		next, transfer := rulestest.UnlistedKey, old.TransferOf(ferrow, 0, 300)
+		history := rules.ChainRemains{Shared: 1, Head: 1}
+		if isAnnouncementLost {
+			history = survivorAt(300, old.Headers[ferrow])
+			deposit := transit.Deposit{From: rulestest.Bob, Amount: uint256.Int{300}}
+			history.Survivor.Transfers = []transit.Transfer{{Deposit: deposit, Purpose: transit.ForSurety(ofQuay.Name)}}
+		} else {
+			old.EndBlock(ordered(old, record.OperatorTx{Kind: record.DepositSurety, Chain: ofQuay, Funding: transfer, Amount: uint256.Int{300}}, rulestest.BobKey, nil))
+			old.SealTransfer(ferrow, transfer)
+			old.EndBlock()
+		}
+		g := succeed(t, old, 0, history)
+		g.EndBlock(ordered(g, record.OperatorTx{Kind: record.SetOperator, Signer: rulestest.AddressOf(next)}, rulestest.BobKey, next))
+		g.EndBlock(ordered(g, record.OperatorTx{Kind: record.RemoveChain, Chain: ofQuay}, next, nil))
+		g.Body.Actions = append(g.Body.Actions, record.Complete(g.Height))
+		g.EndBlock()
+		if old, present := g.Ledger.Balance(rulestest.Bob), g.Ledger.Balance(rulestest.AddressOf(next)); !old.IsZero() || present.Uint64() != 300 {
+			t.Errorf("with the announcement lost: %t; the old key has got %s wei, and the present one %s", isAnnouncementLost, &old, &present)
+		}
 	}
 }

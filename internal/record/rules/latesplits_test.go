@@ -74,7 +74,10 @@ type lostSwap struct {
 }
 
 func newLostSwap(t *testing.T, sealQuay func(*swap)) lostSwap {
-	g := splitGame(t, genesis.Release6)
+	return lostSwapIn(splitGame(t, genesis.Release6), sealQuay)
+}
+
+func lostSwapIn(g *rulestest.Game, sealQuay func(*swap)) lostSwap {
 	g.EndBlock()
 	s := newSwap(g, 0)
 	lost := lostSwap{s, s.Promise(splitPenalty+2, 6, s.legs[0], s.legs[1])}
@@ -134,6 +137,25 @@ func TestOnAChainWithASuretyOnlyItsReceiptPaysALostBundle(t *testing.T) {
 	wantPaid(t, s.Game, splitPenalty+2)
 	if left := s.Transit.Chains[ferrow].Surety.Amount.Uint64(); left != 100 {
 		t.Errorf("the surety has %d of 100 wei", left)
+	}
+}
+
+// Guarantees: G48.
+func TestASuretyThatIsPledgedAfterASplitDoesNotKeepItFromBeingPaid(t *testing.T) {
+	for _, isPledgedFirst := range []bool{false, true} {
+		g := splitGame(t, genesis.Release7)
+		pledge := func() { g.EndBlock(g.DepositOf(record.DepositSurety, 1, nil, &record.ChainTerms{Name: "ferrow"})) }
+		if isPledgedFirst {
+			pledge()
+		}
+		s := lostSwapIn(g, func(s *swap) { s.Seal(rulestest.Quay) })
+		pledge()
+		restart(t, g)
+		if report := s.WithExcerpts(s.reportWith(rulestest.StandbyKey, 0)); isPledgedFirst {
+			s.wantRefused(report)
+		} else if g.EndBlock(report); new(g.Ledger.Balance(rulestest.Alice)).IsZero() || g.Transit.Chains[ferrow].Surety.Amount.Uint64() != 1 {
+			t.Error("the operator has not paid for the split")
+		}
 	}
 }
 

@@ -36,7 +36,7 @@ func (e *evidence) checkLostSplit(a *record.Action, leg *boundLeg, finalAt uint6
 	}
 	mayBePaidUnlisted := leg.chain < len(e.Tree.Unlisted) && leg.BlockNumber <= e.Tree.Unlisted[leg.chain]
 	// The record cannot tell a lost leg from one that its chain has staged, so neither the surety nor the operator may pay.
-	mayBeStaged := e.Transit.Chains[leg.chain].Surety != nil
+	mayBeStaged := e.Transit.Chains[leg.chain].Surety.Concerns(leg.BlockNumber)
 	if mayBePaidUnlisted || mayBeStaged {
 		return false, refusal.NoSplit.Because(mayBeLost)
 	}

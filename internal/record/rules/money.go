@@ -100,7 +100,13 @@ func (a *blockApplier) applyDeposit(tx *record.OperatorTx) {
 
 func (a *blockApplier) completeDeposit(d transit.Deposit) {
 	a.hasDeposited = true
-	a.Transit.Complete(a.genesis, a.Ledger, a.purposeOf(&d), &d)
+	purpose := a.purposeOf(&d)
+	chain := purpose.Guarantees(a.genesis)
+	isFirstSurety := chain >= 0 && a.Transit.Chains[chain].Surety == nil
+	a.Transit.Complete(a.genesis, a.Ledger, purpose, &d)
+	if isFirstSurety && !a.isBeforeRelease7() {
+		a.Transit.Chains[chain].Surety.After = a.Chains[chain].Final.Header.Number
+	}
 }
 
 func (s *State) purposeOf(d *transit.Deposit) transit.Purpose {

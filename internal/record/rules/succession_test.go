@@ -221,6 +221,27 @@ func TestAnUndoneFirstSuretyLeavesItsChainAsItWas(t *testing.T) {
 	}
 }
 
+// Guarantees: G51.
+func TestAChainWhoseOnlySuretyIsUndoneKeepsItsCap(t *testing.T) {
+	old := publicGame(t)
+	ofQuay := &record.ChainTerms{Name: old.Config.Chains[rulestest.Quay].Name}
+	history, transfer := survivorAt(0, old.Headers[ferrow]), old.TransferOf(ferrow, 0, 400)
+	old.EndBlock(old.DepositOf(record.DepositSurety, 400, transfer, ofQuay))
+	old.SealTransfer(ferrow, transfer)
+	old.EndBlock()
+	g := succeed(t, old, 0, history)
+	wantAllowance := func(want uint64) {
+		t.Helper()
+		restart(t, g)
+		if got := g.Transit.Chains[rulestest.Quay].Allowance(); got.CmpUint64(want) != 0 {
+			t.Errorf("the chain may give up %s wei, want %d", &got, want)
+		}
+	}
+	wantAllowance(0)
+	g.EndBlock(g.DepositOf(record.AllowWithdrawals, 30, nil, ofQuay))
+	wantAllowance(30)
+}
+
 // A successor has judged what it inherited, and has outlived its window for old receipts. Then only its pages are left.
 func TestInheritedPromisesAreNotPaidAgainWhenOnlyALateCashbookSurvives(t *testing.T) {
 	old := publicGame(t)

@@ -127,7 +127,7 @@ func (s *State) checkAllowance(tx *record.OperatorTx) error {
 	switch chain := s.genesis.ChainByName(tx.Chain.Name); {
 	case chain < 0 || s.genesis.Chains[chain].HasLeft():
 		return refusal.Malformed.Saying("the network has no chain %s", tx.Chain.Name)
-	case s.Transit.Chains[chain].Surety == nil:
+	case !s.Transit.Chains[chain].IsCapped():
 		return refusal.Malformed.Saying("%s has no surety, and so no cap on its withdrawals", tx.Chain.Name)
 	}
 	return nil

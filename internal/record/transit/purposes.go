@@ -24,10 +24,17 @@ const suretyPrefix = "surety "
 // ForSurety returns the purpose of a deposit to a chain's surety.
 func ForSurety(chain string) Purpose { return Purpose(suretyPrefix + chain) }
 
-// guaranteed returns the chain whose surety p names, or nil.
+// Guarantees returns the index of the chain whose surety p names, or -1.
+func (p Purpose) Guarantees(g *genesis.Genesis) int {
+	if name, isSurety := strings.CutPrefix(string(p), suretyPrefix); isSurety {
+		return g.ChainByName(name)
+	}
+	return -1
+}
+
+// guaranteed returns that chain, or nil.
 func (t *Transit) guaranteed(g *genesis.Genesis, p Purpose) *Chain {
-	name, isSurety := strings.CutPrefix(string(p), suretyPrefix)
-	if chain := g.ChainByName(name); isSurety && chain >= 0 {
+	if chain := p.Guarantees(g); chain >= 0 {
 		return t.Chains[chain]
 	}
 	return nil

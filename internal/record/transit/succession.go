@@ -56,6 +56,8 @@ type Outcome struct {
 	Stray uint256.Int
 	// LacksSurety says that the chain gets no promises, because an undone deposit was all that its surety had.
 	LacksSurety bool
+	// KeepsCap says the same of a chain that needs no surety, and so gets promises. Its withdrawals still have their cap.
+	KeepsCap bool
 }
 
 // Covers reports whether each payout that a chain's block and those before it have credited has left this ledger.
@@ -103,6 +105,9 @@ func (s *Succession) Continue(survivors []*Survivor) []Outcome {
 		}
 		c := s.Transit.Chains[chain]
 		c.unstage()
+		if c.Surety != nil {
+			c.Surety.After = min(c.Surety.After, survivor.Head.Number, survivor.Proven)
+		}
 		outcomes[chain].Repeated, outcomes[chain].Unlogged = s.undoPayouts(chain, payments.Decode(survivor.Head.Payments).PayoutCount)
 		c.creditUpTo(survivor)
 		undone[chain] = append(c.undoDeposits(survivor), c.continueWithdrawals(survivor)...)
@@ -123,6 +128,7 @@ func (s *Succession) Continue(survivors []*Survivor) []Outcome {
 			chain := slices.Index(s.Transit.Chains, c)
 			s.unpledge(chain)
 			outcomes[chain].LacksSurety = c.Surety != nil && s.Rules.Chains[chain].IsOpen()
+			outcomes[chain].KeepsCap = c.Surety == nil && s.Rules.Chains[chain].IsOpen()
 		}
 	}
 	for chain := range outcomes {
@@ -144,6 +150,7 @@ func (s *Succession) unpledge(chain int) {
 	if c.Surety = nil; NeedsSurety(s.Rules, rules, rules.FeeRecipient) {
 		c.Surety = new(Surety)
 	}
+	c.Book.Withdrawals.HasLostSurety = true
 }
 
 // undoPayouts makes a chain's payouts from an index on pending again.
@@ -228,7 +235,7 @@ func (s *Succession) landTransfers(chain int, survivor *Survivor) {
 	c := s.Transit.Chains[chain]
 	await := func(t *Transfer) {
 		isThisOne := func(d Deposit) bool { return d.TxHash == t.TxHash }
-		if c.Surety == nil && !slices.ContainsFunc(c.Awaited, isThisOne) && !slices.ContainsFunc(c.Landed, isThisOne) {
+		if !c.IsCapped() && !slices.ContainsFunc(c.Awaited, isThisOne) && !slices.ContainsFunc(c.Landed, isThisOne) {
 			c.Awaited = append(c.Awaited, t.unannounced())
 		}
 	}

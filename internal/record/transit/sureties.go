@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A Surety is what those who run a chain's nodes have pledged. They can make their chain miss any leg, and no rule can tell
@@ -20,10 +21,15 @@ type Surety struct {
 	Amount    uint256.Int
 	// Owed is what splits have cost beyond Amount, from release 5 on. The next deposits repay it first.
 	Owed uint256.Int `rlp:"optional"`
+	// After is the last block that was final while the chain had no surety, and needed none. It is 0 if that ended before release 7.
+	After promise.BlockNumber `rlp:"optional"`
 }
 
 // IsPledged reports whether a surety, which may be nil, has a guarantor.
 func (s *Surety) IsPledged() bool { return s != nil && s.Guarantor != common.Address{} }
+
+// Concerns reports whether a surety, which may be nil, may have been there before a block was final.
+func (s *Surety) Concerns(block promise.BlockNumber) bool { return s != nil && block > s.After }
 
 // NeedsSurety reports whether a chain with that fee recipient sells no penalty until it has a surety. That holds for each
 // chain whose fees show that it is not the operator's own, or that has brought its own ether, unless the ether is only for testing.

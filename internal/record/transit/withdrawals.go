@@ -55,6 +55,8 @@ type Withdrawals struct {
 	IsCapSet   bool
 	// Carried has the hashes of the withdrawals that a predecessor has promised, and that the chain has yet to seal.
 	Carried []common.Hash
+	// HasLostSurety is set by a recovery that has undone the chain's only surety. The cap stays, since a team may still run the chain.
+	HasLostSurety bool `rlp:"optional"`
 }
 
 // Logged yields the withdrawals that wait no more, newest first.
@@ -96,19 +98,26 @@ func (t *Transit) Withdrawable(g *genesis.Genesis, chain int) uint256.Int {
 	return excess(available, c.Stray)
 }
 
+// IsCapped reports whether the chain's withdrawals have a cap. None has one before release 6.
+func (c *Chain) IsCapped() bool {
+	return c.Book != nil && (c.Surety != nil || c.Book.Withdrawals.HasLostSurety)
+}
+
 // Allowance returns how much more a chain's cap lets it give up.
 func (c *Chain) Allowance() uint256.Int {
 	switch ws := &c.Book.Withdrawals; {
-	case c.Surety == nil:
+	case !c.IsCapped():
 		return ledger.MaxAmount
 	case ws.IsCapSet:
 		return excess(ws.Cap, ws.Given)
+	case c.Surety == nil:
+		return uint256.Int{}
 	default:
 		return excess(c.Surety.Amount, ws.Given)
 	}
 }
 
-// Allow makes an amount the Allowance of a chain with a surety.
+// Allow makes an amount the Allowance of a chain that IsCapped.
 func (c *Chain) Allow(amount uint256.Int) {
 	ws := &c.Book.Withdrawals
 	ws.Given, ws.Cap, ws.IsCapSet = uint256.Int{}, amount, true
@@ -148,7 +157,7 @@ func (t *Transit) PayWithdrawals(g *genesis.Genesis, l *ledger.Ledger) {
 			w.Credited.Add(&w.Credited, &part)
 			c.Deposited.Add(&c.Deposited, &part)
 			l.Return(w.From, part)
-			if c.Surety != nil {
+			if c.IsCapped() {
 				ws.Given.Add(&ws.Given, &part)
 			}
 		}
