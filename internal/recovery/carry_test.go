@@ -55,7 +55,7 @@ func TestANewGroupKeepsTheRootsOfPrunedBlocks(t *testing.T) {
 	}
 	w.must(w.recover(Choices{}))
 	for _, member := range members {
-		roots := w.read(dataDir, member, file)
+		roots := w.read(dataDir, member, file)[:(height+1)*rootBytes] // Their checksums follow.
 		if !bytes.HasPrefix(roots[rootBytes:], append(root(1), root(2)...)) || !bytes.HasSuffix(roots, w.Verdicts[height-1].Tree.Root[:]) {
 			t.Errorf("%s has the roots %x", member, roots)
 		}

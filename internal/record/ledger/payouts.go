@@ -26,6 +26,11 @@ func (l *Ledger) Return(account common.Address, amount uint256.Int) {
 // TakeEscrow takes up to an amount from the escrow, and returns what it took. The ledger must have no reserves.
 func (l *Ledger) TakeEscrow(amount uint256.Int) uint256.Int { return take(&l.Escrow, amount) }
 
+// TakeFreeEscrow is TakeEscrow for the part that no promise, debt or withdrawal needs.
+func (l *Ledger) TakeFreeEscrow(amount uint256.Int) uint256.Int {
+	return take(&l.Escrow, minOf(amount, minus(l.Backing(), l.Reserved, l.Unbacked)))
+}
+
 // TakeBond is TakeEscrow for the bond.
 func (l *Ledger) TakeBond(amount uint256.Int) uint256.Int { return take(&l.Bond, amount) }
 

@@ -330,6 +330,7 @@ func (a *blockApplier) applyOperatorTx(tx *record.OperatorTx) {
 		a.Transit.Chains[a.genesis.ChainByName(tx.Chain.Name)].Allow(tx.Amount)
 	case record.StartRelease:
 		a.startTransit(a.block.TimeMs + transit.NoticeMs)
+		a.payAdvances()
 	case record.Withdraw:
 		due := a.Height + a.lookback
 		if a.Release() >= genesis.Release5 {

@@ -65,6 +65,9 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	s.Recorded = b.First + promise.Sequence(b.Count) - 1
 	a := &blockApplier{evidence: evidence{State: s, history: history, block: b, now: b.Number}, changes: s.beginPage()}
 
+	if b.Number == 1 {
+		a.payAdvances()
+	}
 	reaches := a.reachesBefore(b.First > expected)
 	a.applyRollups(b) // step 1
 	a.noteSkip(expected)

@@ -38,6 +38,13 @@ func (s *State) startTransit(sinceMs uint64) {
 	s.openCashbook()
 }
 
+// payAdvances is for the block in which a network starts release 7, or begins under it.
+func (s *State) payAdvances() {
+	if s.Release() == genesis.Release7 {
+		s.Transit.PayAdvances(s.Ledger)
+	}
+}
+
 // ConservesEther reports whether chains join without ether, and leave only once their balances are in the ledger.
 func (s *State) ConservesEther() bool {
 	return s.Release() >= genesis.Release4 && !s.genesis.HasFreeEther()

@@ -103,6 +103,28 @@ func (t *Transit) WriteOffPrepaid() {
 	}
 }
 
+// PayAdvances has the free escrow pay the advances, which would take their accounts' next payments. It has kept the ether of each
+// honest one. A chain with a surety may have forged its own, so those get no more in all than that surety.
+func (t *Transit) PayAdvances(l *ledger.Ledger) {
+	left := make([]uint256.Int, len(t.Chains))
+	for i, c := range t.Chains {
+		if left[i] = ledger.MaxAmount; c.Surety != nil {
+			left[i] = c.Surety.Amount
+		}
+	}
+	for _, a := range t.debtors {
+		var paid uint256.Int
+		for i := range a.AdvancedOn {
+			share := &a.AdvancedOn[i]
+			due := least(least(share.Amount, left[share.Chain]), excess(a.Unfunded(), paid))
+			part := t.fund(share, l.TakeFreeEscrow(due))
+			left[share.Chain] = excess(left[share.Chain], part)
+			paid.Add(&paid, &part)
+		}
+		a.settle(paid)
+	}
+}
+
 func (a *Account) settlePrepaid(amount uint256.Int) {
 	a.Prepaid.Sub(&a.Prepaid, &amount)
 	a.settle(amount)
