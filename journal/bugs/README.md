@@ -1259,7 +1259,7 @@ The command removes the last three from a bug that is no longer open.
 | 4281 | [A planned restart of an EVM chain's node refused requests with `mustSucceed`](4281-a-restart-refused-requests-with-must-succeed.md) | fixed |
 | 4282 | [A request with `mustSucceed` got `unavailable` just as its sender's earlier request left its wait](4282-a-trial-failed-for-a-request-just-admitted.md) | fixed |
 | 4300 | [Once all replicas have restarted and pruned their logs, a witness of lost promises goes unheard](4300-a-late-witness-is-not-compared.md) | fixed |
-| 4301 | [A rollup's block that is damaged in every copy is gone, although its bytes survive](4301-a-rollups-damaged-block-is-not-mended.md) | open |
+| 4301 | [A rollup's block that is damaged in every copy is gone, although its bytes survive](4301-a-rollups-damaged-block-is-not-mended.md) | fixed |
 | 4302 | [Where settlement's blocks are quick, a proof that takes eight of them never counts](4302-a-slow-proof-never-counts.md) | fixed |
 | 4303 | [A chain with a surety gets no promise in outages through which other chains serve](4303-a-surety-closes-its-chain-in-an-outage.md) | open |
 | 4304 | [On a starved host, settlement's nodes do not catch up in the test of wiped nodes](4304-settlement-falls-behind-on-a-starved-host.md) | open |
@@ -1278,7 +1278,12 @@ The command removes the last three from a bug that is no longer open.
 | 4400 | [A repeated batch with `mustSucceed` is refused as `unavailable`](4400-repeated-must-succeed-batch-is-refused.md) | fixed |
 | 4401 | [A top-up by the replaced operator's key sends the operator's whole surety back to that key](4401-replaced-key-tops-up-and-takes-the-surety.md) | fixed |
 | 4402 | [The book gives up a tried request's place before its next attempt](4402-kept-place-is-lost-before-the-next-attempt.md) | partly fixed |
-| 4403 | [The surety of an operator that a recovery has named returns to its replaced key](4403-surety-of-a-recovered-operator-returns-to-its-old-key.md) | partly fixed |
+| 4403 | [The surety of an operator that a recovery has named returns to its replaced key](4403-surety-of-a-recovered-operator-returns-to-its-old-key.md) | fixed |
 | 4500 | [The linters refused the Go client's import of the rule for penalties](4500-a-list-in-the-makefile-refused-the-client.md) | fixed |
+| 4610 | [A damaged root of a pruned block spreads to each new disk](4610-a-damaged-root-spreads.md) | fixed |
+| 4611 | [The first checkpoint of a new term stops a replica whose disk is full](4611-a-new-term-needs-disk-space.md) | fixed |
+| 4612 | [A recovery that undoes a chain's only surety lifts the cap on its withdrawals](4612-an-undone-surety-lifts-the-cap.md) | fixed |
+| 4613 | [`remove-chain` cannot move the balances of an EVM chain with many accounts](4613-remove-chain-reads-a-pruned-state.md) | fixed |
+| 4614 | [A follower passes an override on, although its leader has come back](4614-a-follower-passes-an-override-on.md) | fixed |
 
 <!-- end of generated -->
