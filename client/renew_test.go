@@ -200,3 +200,19 @@ func TestTheFatesOnARemovedChainComeFromTheRecord(t *testing.T) {
 		})
 	}
 }
+
+func TestARenewedBundleCanBeRenewedAgainByAnotherClient(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := new(tinyNetwork)
+		n.refuseWrites(refusal.InsufficientFunds)
+		url := n.serve(t, nil)
+		txs := clientOf(url).Pipeline(t.Context(), key).Send(Options{}, step(7), step(7), step(7)).Txs()
+		for range 3 {
+			renewed, err := clientOf(url).Renew(t.Context(), key, txs, Options{}, nil)
+			if !errors.Is(err, ErrInsufficientFunds) {
+				t.Fatal(err)
+			}
+			txs = renewed.Txs
+		}
+	})
+}

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -393,8 +392,8 @@ func (d *draft) outbid(tip, feeCap *big.Int) (*big.Int, *big.Int) {
 	if d.Tip != nil || paid.Cmp(new(big.Int).SetUint64(d.maxGasPrice())) > 0 {
 		return tip, feeCap
 	}
-	// The choice stays random, as that of uniqueFees, so that no two calls sign the same transaction.
-	spare := new(big.Int).SetUint64(rand.Uint64N(feeChoices))
+	// The tag stays if it can at this price, since it keeps two calls from signing the same transaction, and marks a whole bundle.
+	spare := new(big.Int).SetUint64((tagOf(tip, feeCap) - tagOf(higherTip, higherCap)) % feeChoices)
 	if paid.Cmp(new(big.Int).Add(higherTip, new(big.Int).SetUint64(d.chain.headerBaseFee()))) == 0 {
 		return higherTip, spare.Add(spare, higherCap)
 	}

@@ -116,10 +116,10 @@ func (p *Pipeline) signDrafts(f *Future, floors map[uint64]uint64) (err error) {
 		} else if isBound && i > 0 && i == len(f.drafts)-1 {
 			tip, feeCap = taggedFees(d.price, d.chain.headerBaseFee(), missingTag%feeChoices)
 		}
-		missingTag -= tagOf(tip, feeCap)
 		if len(d.rivals) > 0 {
 			tip, feeCap = d.outbid(tip, feeCap)
 		}
+		missingTag -= tagOf(tip, feeCap)
 		legs[i] = UnsignedLeg{p.address, &types.DynamicFeeTx{
 			ChainID: new(big.Int).SetUint64(d.chain.ChainID), Nonce: d.nonce, To: &d.To, Value: d.Value, Data: d.Data,
 			Gas: d.gas, GasTipCap: tip, GasFeeCap: feeCap,

@@ -8,7 +8,7 @@ import { headerBaseFee, minGas } from './gas.js'
 import type { Gateways } from './gateways.js'
 import type { Network, Rollup } from './network.js'
 import { cloneOptions, type Options, type Request } from './options.js'
-import { feeChoices, missingTag, randomBelow } from './tags.js'
+import { feeChoices, missingTag, tagOf } from './tags.js'
 
 /** A transaction that still lacks its nonce and signature. Here, "call" never means a JSON-RPC call. */
 export type Call = Pricing & {
@@ -102,9 +102,10 @@ function feesOf({ call, chain, price, rivals, tag }: Draft) {
   }
   const paid = min(maxFeePerGas, headerBaseFee(chain) + maxPriorityFeePerGas)
   if (!mayPay(call, paid)) return fees
-  // The choice stays random, so that no two calls sign the same transaction.
-  if (paid === headerBaseFee(chain) + maxPriorityFeePerGas) maxFeePerGas += randomBelow(feeChoices)
-  else maxPriorityFeePerGas += randomBelow(min(feeChoices, max(1n, maxFeePerGas - maxPriorityFeePerGas + 1n)))
+  // The tag stays if it can at this price, since it keeps two calls from signing the same transaction, and marks a whole bundle.
+  const spare = (feeChoices + tagOf(fees.maxPriorityFeePerGas, fees.maxFeePerGas) - tagOf(maxPriorityFeePerGas, maxFeePerGas)) % feeChoices
+  if (paid === headerBaseFee(chain) + maxPriorityFeePerGas) maxFeePerGas += spare
+  else maxPriorityFeePerGas += spare % max(1n, maxFeePerGas - maxPriorityFeePerGas + 1n)
   return { maxFeePerGas, maxPriorityFeePerGas }
 }
 

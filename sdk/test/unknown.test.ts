@@ -173,6 +173,15 @@ describe('a renewal sends no part of a bundle alone', { concurrency: true }, () 
     })
 })
 
+test('a renewed bundle can be renewed again by another client', async (t) => {
+  const url = await new TinyNetwork().serve(t, { keelhaul_promise: () => 'insufficient_funds' })
+  let txs = (await endOf(connect(url).send({ calls: [1, 2, 3].map(() => ({ chain: '1', to })) })))?.txs ?? []
+  for (let renewals = 0; renewals < 3; renewals++) {
+    const error = await endOf(connect(url).replace({ txs, onSigned: (request) => void (txs = [...request.txs]) }))
+    assert.equal(error?.reason, 'insufficient_funds', error?.message)
+  }
+})
+
 test('no counterparty can make one side of a swap pass for a whole bundle', () => {
   const leg = (from: Address, maxFeePerGas: bigint) => ({ from, tx: { ...payment, maxFeePerGas } })
   assert.throws(() => bindBundle([leg(to, 0x4b6565n - 5n), leg(to, 5n), leg(another, 9n)]), { reason: 'malformed' })
