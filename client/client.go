@@ -55,6 +55,7 @@ type Client struct {
 // Dial fetches the description of the network from the first of the gateways that answers. A URL has the form
 // http://host:port, and may have a user, a password and a path for a reverse proxy, and end in ?key=API_KEY. No error
 // quotes those parts. If the operator lists its gateways, the Client fails over to those when the given gateways fail.
+// Clients spread over the given gateways that are as quick as the first.
 // It uses the outgoing proxy that HTTP_PROXY, HTTPS_PROXY and NO_PROXY name.
 func Dial(ctx context.Context, gateways ...string) (*Client, error) {
 	if len(gateways) == 0 {

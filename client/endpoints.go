@@ -34,7 +34,7 @@ const (
 	// queuedProbeTimeout replaces probeTimeout after the first probe. By then the upload has filled the queue of a slow
 	// link, and a probe may have to pass through it several times in order to connect.
 	queuedProbeTimeout = 30 * time.Second
-	// roundBackoff is the pause each time that every node has failed once more.
+	// roundBackoff is the pause once every node has failed. It grows with each round, up to refusedBackoff.
 	roundBackoff = 100 * time.Millisecond
 	// refusedBackoff is the pause after refusals that settle nothing, as those of a halted chain do for calls that may
 	// have run. With it, the resends of a full batch take about half of a public rate limit.
@@ -67,7 +67,7 @@ func newEndpoints(urls []string) *endpoints {
 		}
 	}
 	e.all.Store(&e.given)
-	e.pool = rpcclient.NewPool(e.urls)
+	e.pool = rpcclient.NewGatewayPool(e.urls)
 	return e
 }
 
@@ -235,8 +235,8 @@ func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
 	turn.take(retrying)
 	defer turn.leave()
 	isRetry := false
-	backoff := rpcclient.Backoff{AfterAttempt: m.retryPause, AfterRound: roundBackoff}
-	e.pool.ReturnIfDue()
+	backoff := rpcclient.Backoff{AfterAttempt: m.retryPause, AfterRound: roundBackoff, MaxAfterRound: refusedBackoff}
+	e.pool.MoveIfDue()
 	e.pool.Retry(retrying, backoff, func(node string) rpcclient.Attempt {
 		if turn.take(retrying); isRetry && retrying.Err() != nil { // The last attempt may have given up the turn.
 			return rpcclient.Inconclusive

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -30,4 +31,8 @@ func (e *endpoints) attempt(ctx context.Context, m method, node string, calls []
 		}
 		return e.overflow.send(request.WithContext(watched), transport, t)
 	})
+	isShed := func(c *rpcCall) bool { return errors.Is(c.err, ErrOverloaded) }
+	if m.ifUnanswered == ErrOutcomeUnknown && slices.ContainsFunc(calls, isShed) {
+		e.pool.LeaveIfOverloaded(node)
+	}
 }

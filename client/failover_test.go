@@ -91,10 +91,12 @@ func TestAClientLeavesALimpingGatewayAndComesBack(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		var ownTiming atomic.Value
 		ownTiming.Store("proxy;dur=1, leader;dur=60000")
-		e := newEndpoints([]string{
+		urls := []string{
 			gatewayWithTiming(t, "own", func(*http.Request) { time.Sleep(10 * time.Millisecond) }, func() string { return ownTiming.Load().(string) }),
 			gatewayWithTiming(t, "other", func(*http.Request) {}, func() string { return "leader;dur=0.4" }),
-		})
+		}
+		e := newEndpoints(urls[:1])
+		e.setListed(urls)
 		awaitAnswerOf := func(want string) {
 			var name string
 			for began := time.Now(); name != want; time.Sleep(10 * time.Millisecond) {

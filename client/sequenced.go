@@ -49,7 +49,7 @@ func (c *Client) Sequenced(ctx context.Context, filter SequencedFilter) iter.Seq
 // followStream reads a stream from one gateway after another, until no gateway would go on. It returns nil if the caller's loop has ended.
 func (c *Client) followStream(ctx context.Context, follow func(gateway string) error) (err error) {
 	// The pool is the stream's own, because a gateway that has nothing to show may serve other calls well.
-	pool := rpcclient.NewPool(c.gateways.urls)
+	pool := c.gateways.pool.Fork()
 	pool.Retry(ctx, rpcclient.Backoff{AfterRound: roundBackoff}, func(gateway string) rpcclient.Attempt {
 		err = follow(gateway)
 		if err == errLoopEnded || errors.Is(err, ErrPruned) || errors.Is(err, ErrNetworkReplaced) || isWrongRequest(err) {

@@ -150,6 +150,7 @@ A few terms recur:
 - [releases.md](releases.md): New rules start by one transaction of the operator.
 - [no-service-under-old-rules.md](no-service-under-old-rules.md): Old disks open, and admit nothing until the upgrade is finished.
 - [silent-gateways.md](silent-gateways.md): Clients leave a silent gateway when another answers a probe.
+- [spreading-clients.md](spreading-clients.md): Each client has its own order of gateways, and its own times to move.
 - [calls-between-nodes.md](calls-between-nodes.md): Nodes call each other over mutual TLS, in place of tokens.
 - [files.md](files.md): Each disk has a manifest with its members, and each edited file has one strict parser.
 

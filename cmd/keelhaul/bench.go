@@ -31,7 +31,7 @@ type benchCmd struct {
 	Program  string    `xor:"network" type:"existingfile" placeholder:"F" help:"Start the nodes from this keelhaul program. If the file is replaced, each node changes at its next restart."`
 	Share    string    `default:"1/1" placeholder:"I/N" help:"With --config, divide the senders into N shares, and send the load of share I. keelhaul audit joins the N histories."`
 	Start    time.Time `placeholder:"TIME" help:"When the load begins, such as 2030-01-02T15:04:05Z. All shares need the same time."`
-	Stay     bool      `help:"Keep clients at a gateway that limps, so that they leave only a dead or silent one."`
+	Stay     bool      `help:"Keep clients at a gateway that limps or is overloaded, so that they leave only a dead or silent one."`
 	reportFiles
 }
 

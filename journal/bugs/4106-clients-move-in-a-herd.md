@@ -1,10 +1,13 @@
 # 4106. Clients do not spread over the healthy gateways
 
-- **State:** open
-- **Kind:** slow or stopped
-- **Known issue:** All clients of a gateway that fails or limps go to the same other one, which may then refuse some of their requests (G16).
+- **State:** fixed
 - **Found by:** an independent check on separate machines
-- **How it showed:** Three healthy gateways ended up with 1,337, 671 and 5 connections.
-- **Cause:** A client that leaves a gateway takes the next in its list, or the first to answer a probe.
-- **Fix:** None was tried.
-- **Test:** `TestTheClientsOfAFailedEndpointSpreadOverTheOthers` is expected to fail.
+- **How it showed:** Three healthy gateways ended up with 1,337, 671 and 5 connections. In a model, 150 clients with the same list all
+  began at its first gateway, all failed over to its second, and all stayed at one that said `overloaded`.
+- **Cause:** A client that left a gateway took the next in its list, or the first to answer a probe. Each failure doubled its wait
+  before going back, up to between 5 and 10 minutes.
+- **Fix:** Each client has [its own order and its own times](../spreading-clients.md), in Go, in the SDK and in the load generator.
+- **Cost:** A client may settle at any given gateway that is within an eighth and 1.5 ms of its first, which takes five small calls.
+  It leaves a limping gateway up to 1 s later. It tries a flapping one again after at most a minute.
+- **Test:** `TestTheClientsOfAFailedEndpointSpreadOverTheOthers`, `TestTheConnectionsOfAFailedGatewaySpreadOverTheOthers`, and the
+  models in client/crowd_test.go and sdk/test/crowd.test.ts.

@@ -1,7 +1,7 @@
 import { type Client, type Hex, sha256, stringToBytes } from 'viem'
+import { Choice } from './choice.js'
 import { InvalidReceiptError, isBusy, isForgotten, isForGood, isReason, isWrongRequest, KeelhaulError, NetworkReplacedError, type Reason } from './errors.js'
-import { Return, Silences } from './failover.js'
-import { isFitAgain, Limps } from './limp.js'
+import { Silences } from './failover.js'
 import { type Access, Link, sharedAccess } from './link.js'
 import { isOfOlderRelease } from './outcome.js'
 import { Overflow } from './overflow.js'
@@ -13,7 +13,10 @@ import { toJson } from './receipt.js'
 export const callTimeoutMs = 10_000
 /** How often a client that only reads the record asks for the listed gateways. */
 const listTtlMs = 10_000
-/** The pause each time that every node has failed once more. */
+/**
+ * The pause once every node has failed. It grows by a quarter with each round, up to `refusedBackoffMs`, and varies at random. A crowd
+ * then neither multiplies the load during an outage, nor comes back in step.
+ */
 const roundBackoffMs = 100
 /**
  * The pause after refusals that settle nothing, as those of a halted chain do for calls that may have run. With it, the
@@ -93,18 +96,16 @@ type Answer = {
  */
 export class EndpointPool {
   /**
-   * The index of the node to try first. It moves on from a node that does not answer, and to one that settles a call
+   * Has the node to try first. That moves on from a node that does not answer, and to one that settles a call
    * which another could not. An inconclusive answer leaves it, or one call that no node can settle would keep sending
    * all others to a dead node.
    */
-  private preferred = 0
-  private readonly toFirst = new Return()
+  readonly choice: Choice
   private readonly silences = new Silences()
-  private readonly limps = new Limps()
   private readonly overflow = new Overflow()
   private readonly waitChecks = new Turns(2)
 
-  /** The given nodes, followed by the gateways that the network lists. */
+  /** The given nodes, followed by the gateways that the network lists. But for the first, each kind is in an order of this client's own. */
   links: readonly Link[]
   private readonly given: readonly Link[]
   /** The time of `performance.now()` at which the list of gateways was last set or asked for. */
@@ -117,7 +118,9 @@ export class EndpointPool {
     transport?: Client['transport'],
   ) {
     if (urls.length === 0) throw new TypeError('name at least one node')
-    this.links = this.given = urls.map((url) => new Link(url, access, transport))
+    const links = urls.map((url) => new Link(url, access, transport))
+    this.links = this.given = [...links.slice(0, 1), ...byRank(links.slice(1))]
+    this.choice = new Choice(() => this.links, urls.length, isAccepting)
   }
 
   /**
@@ -140,7 +143,7 @@ export class EndpointPool {
       .filter((url) => url.protocol === 'https:' || url.protocol === first.protocol)
       .filter((url) => !given.some((known) => known.host === url.host))
       .map(({ href }) => this.links.find(({ id }) => id === href) ?? new Link(href, sharedAccess(this.access)))
-    this.links = [...this.given, ...others]
+    this.links = [...this.given, ...byRank(others)]
     for (const link of this.links) link.bearerKey = bearerKey
     this.listedMs = performance.now()
   }
@@ -192,8 +195,10 @@ export class EndpointPool {
   async batch<T>(method: Method, calls: RpcCall<T>[]) {
     const pause = (ms: number) => method.turns?.standAside(() => sleep(ms)) ?? sleep(ms)
     const end = Date.now() + (method.brief ? attemptTimeoutMs : callTimeoutMs)
-    const first = this.preferred
-    void this.returnIfDue()
+    const { choice } = this
+    const first = choice.preferred
+    void choice.moveIfDue()
+    let backoffMs = roundBackoffMs
     let pending = calls
     for (let attempt = 0; pending.length > 0 && Date.now() < end; attempt++) {
       if (attempt > 0 && !pending.some(mayDoBetterElsewhere)) await pause(refusedBackoffMs)
@@ -203,44 +208,23 @@ export class EndpointPool {
       const sentMs = performance.now()
       await send(link, method, pending, attempt > 0, urgency)
       // Only a request for a promise goes on to the leader.
-      if (urgency && method.writes && attempt === 0) void this.leaveIfLimping(performance.now() - sentMs, node)
+      if (urgency && method.writes && attempt === 0) void choice.leaveIfLimping(performance.now() - sentMs, link)
+      if (method.writes && pending.some(({ outcome }) => isReason(outcome.error, 'overloaded'))) void choice.leaveIfOverloaded(link)
       const nodeWorks = pending.some(isAnswered)
       pending = this.dropHopeless(method, toSendAgain(method, pending))
       if (pending.length === 0) {
-        if (attempt > 0) this.preferred = node
+        if (attempt > 0) choice.preferred = node
         break
       }
-      if (!nodeWorks && this.preferred % this.links.length === node) this.preferred = (node + 1) % this.links.length
+      if (!nodeWorks && choice.preferred % this.links.length === node) choice.preferred = (node + 1) % this.links.length
       if (method.signal?.aborted) break
       if (method.retryPauseMs) await sleep(method.retryPauseMs)
       if ((attempt + 1) % this.links.length !== 0) continue
       if (method.brief) break
-      await sleep(roundBackoffMs)
+      await sleep(backoffMs * (0.75 + Math.random() / 2))
+      backoffMs = Math.min(backoffMs * 1.25, refusedBackoffMs)
     }
     for (const call of pending) giveUp(method, call)
-  }
-
-  /** Prefers a better node if the preferred one, at which a call has taken that long, limps. It never fails. */
-  private async leaveIfLimping(tookMs: number, node: number) {
-    const { links, preferred } = this
-    if (preferred % links.length !== node) return
-    const better = await this.limps.note(tookMs, links[node] as Link, links)
-    if (better && this.preferred === preferred) this.preferred = links.indexOf(better)
-  }
-
-  /**
-   * Prefers the first node again once it has heard from the leader that a chain gets promises, and is fit again. It never
-   * fails.
-   */
-  private async returnIfDue() {
-    if (this.preferred % this.links.length === 0 || !this.toFirst.isDue()) return
-    const link = this.links[0] as Link
-    const call = new RpcCall([], (slots: { accepting: boolean }[]) => slots.some((slot) => slot.accepting))
-    await send(link, { name: 'keelhaul_slots' }, [call], false)
-    if (call.outcome.error || !call.outcome.result) return
-    if (!(await isFitAgain(link, this.links[this.preferred % this.links.length] as Link))) return
-    this.preferred = 0
-    this.toFirst.done()
   }
 
   /** Ends the calls for which every node is ruled out, and returns the others. */
@@ -253,6 +237,17 @@ export class EndpointPool {
     }
     return rest
   }
+}
+
+function byRank(links: Link[]): Link[] {
+  return links.sort((a, b) => a.rank - b.rank)
+}
+
+/** Reports whether a gateway has heard from the leader that a chain gets promises. It never fails. */
+async function isAccepting(link: Link): Promise<boolean> {
+  const call = new RpcCall([], (slots: { accepting: boolean }[]) => slots.some((slot) => slot.accepting))
+  await send(link, { name: 'keelhaul_slots' }, [call], false)
+  return !call.outcome.error && call.outcome.result
 }
 
 /** Returns the first 8 bytes of a key's SHA-256 hash, in hex. */

@@ -6,15 +6,15 @@ const suspectAfterMs = 200
 /** How long the suspect has for its probe before other nodes are probed too. */
 const headStartMs = 100
 /** How much longer it has once another has answered, beyond the time that the other took. */
-const lastChanceMs = 50
+export const lastChanceMs = 50
 /** How long a check lasts if no node answers. */
 export const maxCheckMs = 2_000
 /** How many other nodes a check probes. One of them may have failed with the suspect. */
 const maxAlternatives = 2
-/** The least time between two questions whether a client's first node works again. */
+/** The least time between two questions whether a client's own node works again. */
 const returnPauseMs = 2_000
 /** The bound on that time, which doubles whenever the client has to leave again within this bound. */
-const maxReturnPauseMs = 300_000
+export const maxReturnPauseMs = 30_000
 
 /**
  * Tells a silent node from a slow call. A node is silent if it does not answer an empty request although another node
@@ -76,7 +76,7 @@ async function checkSilence(node: Link, nodes: readonly Link[]): Promise<boolean
 }
 
 /**
- * Says when a client that has left its first node should ask whether that works again. Clients that go back spread out
+ * Says when a client that has left its own node should ask whether that works again. Clients that go back spread out
  * as they began.
  */
 export class Return {

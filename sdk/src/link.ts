@@ -36,6 +36,8 @@ export function parseUrl(text: string): URL {
 export class Link {
   /** The only part of the URL that errors may quote. The user, the password, the path and the query can each hold a secret. */
   readonly origin: string
+  /** The node's place among its equals, in the order in which this client fails over. */
+  readonly rank = Math.random()
   /** Has no user or password, which `fetch` refuses. */
   private readonly url: URL
   private readonly login: { username: string; password: string }

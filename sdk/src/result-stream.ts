@@ -74,6 +74,7 @@ export async function* watchResults(pool: EndpointPool, gateways: Gateways, filt
   let finalBlock: bigint | undefined
   const sockets = new SocketWatch(gateways, signal)
   const pace = pacer()
+  const first = pool.choice.preferred
   for (let attempt = 0; ; attempt++) {
     signal?.throwIfAborted()
     void pool.keepListed()
@@ -81,7 +82,7 @@ export async function* watchResults(pool: EndpointPool, gateways: Gateways, filt
     try {
       await answers(gateways.network(), signal)
       const params = ['results', { chainId, addresses, ...start }]
-      for await (const result of notifications(links[attempt % links.length] as Link, params, sockets, maxUnread)) {
+      for await (const result of notifications(links[(first + attempt) % links.length] as Link, params, sockets, maxUnread)) {
         const update = parseUpdate(result)
         start = { from: update.next }
         if (finalBlock !== undefined && update.finalBlock <= finalBlock) {

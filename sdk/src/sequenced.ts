@@ -59,6 +59,7 @@ export async function* sequenced(
   let count: 'untried' | 'pruned' | undefined
   const sockets = new SocketWatch(gateways, signal)
   const pace = pacer()
+  const first = pool.choice.preferred
   for (let attempt = 0; ; attempt++) {
     signal?.throwIfAborted()
     void pool.keepListed()
@@ -78,7 +79,7 @@ export async function* sequenced(
         ageMs = BigInt(Math.ceil(timelyUntilMs - beganMs))
       }
       const options = { chainId: hexOf(chainId), from: hexOf(next), ageMs: hexOf(ageMs), progress: true }
-      for await (const result of notifications(links[attempt % links.length] as Link, ['sequenced', options], sockets, maxUnread)) {
+      for await (const result of notifications(links[(first + attempt) % links.length] as Link, ['sequenced', options], sockets, maxUnread)) {
         if (next === undefined && performance.now() > timelyUntilMs) {
           needsRecord = ageMs !== undefined
           break

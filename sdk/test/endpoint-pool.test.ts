@@ -132,7 +132,8 @@ test('a client leaves a limping gateway, and comes back', async (t) => {
       response.setHeader('Server-Timing', timings[name])
       response.end(JSON.stringify([{ id: 0, result: [{ name, accepting: true }] }]))
     })
-  const pool = new EndpointPool([await gateway('own'), await gateway('other')])
+  const pool = new EndpointPool([await gateway('own')])
+  pool.setListed({ gateways: [await gateway('other')] })
   const awaitAnswerOf = async (name: string) => {
     const end = Date.now() + 60_000
     const write = { name: 'who', urgent: true, writes: true }

@@ -3,6 +3,7 @@ package rpcclient
 import (
 	"context"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"regexp"
 	"slices"
@@ -39,8 +40,12 @@ func (w Way) isFarBeside(other Way) bool { return w.ToLeader >= max(farLeader, 3
 // IsFitBeside reports whether a client that has left w should come back from the other way. That takes more than not to limp:
 // the margins are half as large, and a delay that both gateways have excuses nothing.
 func (w Way) IsFitBeside(other Way) bool {
-	isQuicker := other.ToGateway+other.ToLeader < (w.ToGateway+w.ToLeader)*7/8-1500*time.Microsecond
-	return !isQuicker || w.ToLeader < max(farLeader, other.ToLeader+farLeader/2)
+	return !w.isSlowerThan(other) || w.ToLeader < max(farLeader, other.ToLeader+farLeader/2)
+}
+
+// isSlowerThan reports whether w is slower than the other way by more than probes vary.
+func (w Way) isSlowerThan(other Way) bool {
+	return other.ToGateway+other.ToLeader < (w.ToGateway+w.ToLeader)*7/8-1500*time.Microsecond
 }
 
 var leaderTiming = regexp.MustCompile(`\bleader;dur=([0-9]{1,7}(?:\.[0-9]+)?)`)
@@ -86,7 +91,7 @@ func findBetter(gateway string, others []string) string {
 		return ownOK && ok && own.LimpsBeside(way)
 	}
 	others = others[:min(len(others), maxAlternatives)]
-	found := make(chan string, len(others))
+	began, found := time.Now(), make(chan string, len(others))
 	for _, other := range others {
 		go func() {
 			if !isBetter(other) {
@@ -95,30 +100,41 @@ func findBetter(gateway string, others []string) string {
 			found <- other
 		}()
 	}
+	// The order decides, and not who answers soonest, or all clients would go to the nearest gateway.
+	var second string
+	var patience <-chan time.Time
 	for range others {
-		if better := <-found; better != "" {
-			return better
+		select {
+		case better := <-found:
+			if better == others[0] {
+				return better
+			} else if better != "" {
+				second, patience = better, time.After(time.Since(began)+lastChance)
+			}
+		case <-patience:
+			return second
 		}
 	}
-	return ""
+	return second
+}
+
+// probeTwice is probeWay, in which the quicker of two probes counts, since one may have to connect, or meet a pause.
+func probeTwice(ctx context.Context, gateway string) (Way, bool) {
+	first, firstOK := probeWay(ctx, gateway)
+	way, ok := probeWay(ctx, gateway)
+	way.ToGateway = min(way.ToGateway, first.ToGateway)
+	return way, firstOK && ok
 }
 
 // isFitAgain reports whether a gateway is fit beside the current one, or either does not say where its leader is.
-// A probe may have to connect, or meet a pause, so the quicker of two counts.
 func isFitAgain(gateway, current string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), maxCheck)
 	defer cancel()
-	probeTwice := func(server string) (Way, bool) {
-		first, firstOK := probeWay(ctx, server)
-		way, ok := probeWay(ctx, server)
-		way.ToGateway = min(way.ToGateway, first.ToGateway)
-		return way, firstOK && ok
-	}
-	own, ok := probeTwice(gateway)
+	own, ok := probeTwice(ctx, gateway)
 	if !ok || own.ToLeader < farLeader {
 		return ctx.Err() == nil
 	}
-	other, ok := probeTwice(current)
+	other, ok := probeTwice(ctx, current)
 	return !ok || own.IsFitBeside(other)
 }
 
@@ -144,7 +160,10 @@ func (l *Limps) Note(took time.Duration, gateway string, gateways []string, leav
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.slowCalls++; l.slowCalls < slowCallsToCheck || l.isChecking || time.Now().Before(l.dueAt) {
+	if l.slowCalls++; l.slowCalls == slowCallsToCheck { // Clients that check later see what the earlier ones' leaving has done.
+		l.dueAt = time.Now().Add(max(0, time.Until(l.dueAt)) + rand.N(checkPause))
+	}
+	if l.slowCalls < slowCallsToCheck || l.isChecking || time.Now().Before(l.dueAt) {
 		return
 	}
 	l.slowCalls, l.isChecking = 0, true
@@ -160,7 +179,10 @@ func (l *Limps) Note(took time.Duration, gateway string, gateways []string, leav
 
 // LeaveIfLimping is Limps.Note for a pool of gateways, which then prefers the better one.
 func (p *Pool) LeaveIfLimping(took time.Duration, gateway string) {
-	urls, preferred := p.urls(), p.preferred.Load()
+	if took < slowCall {
+		return
+	}
+	urls, preferred := p.ordered(), p.preferred.Load()
 	if urls[int(preferred)%len(urls)] != gateway {
 		return
 	}

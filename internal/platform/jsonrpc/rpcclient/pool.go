@@ -3,6 +3,7 @@ package rpcclient
 import (
 	"context"
 	"encoding/json"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,14 +13,20 @@ import (
 // first, so that calls stay with a working server and do not wait for a dead one again. A Pool is safe for concurrent
 // use.
 //
-// A Pool has two ways to fail over. Retry tries one endpoint at a time until its context ends. Hedge tries each
-// endpoint at most once, and does not wait for a slow one. Both leave it to their caller to say which failures
+// A Pool has two ways to fail over. Retry tries one endpoint at a time, in an order of the pool's own, until its context
+// ends. Hedge tries each at most once, in the list's order, and does not wait for a slow one. A pool uses only one of them. Both leave it to their caller to say which failures
 // another endpoint could fix, and both are only for calls that are safe to repeat.
 type Pool struct {
-	urls      func() []string
-	preferred atomic.Int32 // the index of the endpoint to try first, modulo the number of endpoints
-	toFirst   Return
-	limps     Limps
+	urls func() []string
+	// given is how many endpoints Retry tries before all others, and seed chooses its order among equals.
+	given int
+	seed  uint64
+	// preferred is the index in that order of the endpoint to try first, modulo the number of endpoints. A pool of gateways goes
+	// back to home, and makes drawn its home once that proves as quick.
+	preferred, home, drawn atomic.Int32
+	toHome                 Return
+	toOthers, fromOverload Occasions
+	limps                  Limps
 
 	mu sync.Mutex
 	// abandoned is the time that attempts have waited before their contexts ended, since one last had an outcome.
@@ -41,7 +48,9 @@ const (
 
 // NewPool returns a pool of the one or more endpoints that urls returns. The pool calls urls at the start of each
 // Retry and Hedge, so the list may change.
-func NewPool(urls func() []string) *Pool { return &Pool{urls: urls, failing: map[string]bool{}} }
+func NewPool(urls func() []string) *Pool {
+	return &Pool{urls: urls, given: 1, seed: rand.Uint64(), failing: map[string]bool{}}
+}
 
 // Fixed returns the argument of NewPool for endpoints that never change.
 func Fixed(urls ...string) func() []string {
@@ -54,6 +63,19 @@ type Backoff struct {
 	AfterAttempt time.Duration
 	// AfterRound is a further pause each time that every endpoint has failed once more.
 	AfterRound time.Duration
+	// MaxAfterRound, if it is set, makes that pause grow by a quarter with each round up to this bound, and vary at random. A crowd
+	// then neither multiplies the load during an outage, nor comes back in step.
+	MaxAfterRound time.Duration
+}
+
+// afterRound returns the pause after a round, and moves on to the next.
+func (b *Backoff) afterRound() time.Duration {
+	pause := b.AfterRound
+	if b.MaxAfterRound == 0 {
+		return pause
+	}
+	b.AfterRound = min(pause*5/4, b.MaxAfterRound)
+	return pause*3/4 + rand.N(pause/2)
 }
 
 // An Attempt says how one of Retry's attempts ended.
@@ -73,7 +95,7 @@ const (
 // a call which another could not. An Inconclusive attempt changes nothing, or one call that no endpoint can settle
 // would keep sending all others to a dead one. Nor does a short attempt that ended with ctx (see maxAbandoned).
 func (p *Pool) Retry(ctx context.Context, backoff Backoff, attempt func(url string) Attempt) bool {
-	urls := p.urls()
+	urls := p.ordered()
 	first := int(p.preferred.Load())
 	for tried := 0; ctx.Err() == nil; tried++ {
 		endpoint := (first + tried) % len(urls)
@@ -97,7 +119,7 @@ func (p *Pool) Retry(ctx context.Context, backoff Backoff, attempt func(url stri
 		}
 		pause := backoff.AfterAttempt
 		if (tried+1)%len(urls) == 0 {
-			pause += backoff.AfterRound
+			pause += backoff.afterRound()
 		}
 		Sleep(ctx, pause)
 	}

@@ -9,8 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestRetryBacksOffAndStaysWithTheEndpointThatWorks(t *testing.T) {
@@ -152,10 +150,7 @@ func TestTheClientsOfAFailedEndpointSpreadOverTheOthers(t *testing.T) {
 			return Done
 		})
 	}
-	knownbug.Expect(t, 4106, func() error {
-		if min(chosen["b"], chosen["c"]) < clients/8 {
-			return fmt.Errorf("the clients have gone to %v", chosen)
-		}
-		return nil
-	})
+	if min(chosen["b"], chosen["c"]) < clients/8 {
+		t.Errorf("the clients have gone to %v", chosen)
+	}
 }

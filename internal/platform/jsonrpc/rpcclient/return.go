@@ -9,13 +9,13 @@ import (
 )
 
 const (
-	// returnPause is the least time between two questions whether a client's first server works again.
+	// returnPause is the least time between two questions whether a client's own server works again.
 	returnPause = 2 * time.Second
 	// maxReturnPause bounds that time, which doubles whenever the client has to leave again within maxReturnPause.
-	maxReturnPause = 5 * time.Minute
+	maxReturnPause = 30 * time.Second
 )
 
-// A Return says when a client that has left its first server should ask whether that works again. Clients that go back
+// A Return says when a client that has left its own server should ask whether that works again. Clients that go back
 // spread out as they began. The zero value is ready, and safe for concurrent use.
 type Return struct {
 	mu         sync.Mutex
@@ -52,28 +52,13 @@ func (r *Return) Done(now time.Time) {
 // IsWorthReturning reports whether a gateway answers in time, has heard from the leader that a chain gets promises, and
 // is fit beside the one that the client uses now.
 func IsWorthReturning(gateway, current string) bool {
+	return isAccepting(gateway) && isFitAgain(gateway, current)
+}
+
+func isAccepting(gateway string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), returnPause)
 	defer cancel()
 	type slot struct{ Accepting bool }
 	var slots []slot
-	if Direct.Call(ctx, gateway, &slots, "keelhaul_slots") != nil || !slices.Contains(slots, slot{true}) {
-		return false
-	}
-	return isFitAgain(gateway, current)
-}
-
-// ReturnIfDue makes a pool of gateways prefer its first again once that is worth it. Call it with each use of the
-// pool. It asks now and then, in the background, while another is preferred.
-func (p *Pool) ReturnIfDue() {
-	urls := p.urls()
-	current := int(p.preferred.Load()) % len(urls)
-	if current == 0 || !p.toFirst.IsDue(time.Now()) {
-		return
-	}
-	go func() {
-		if IsWorthReturning(urls[0], urls[current]) {
-			p.preferred.Store(0)
-			p.toFirst.Done(time.Now())
-		}
-	}()
+	return Direct.Call(ctx, gateway, &slots, "keelhaul_slots") == nil && slices.Contains(slots, slot{true})
 }

@@ -38,8 +38,7 @@ type client struct {
 	flushing sync.Mutex
 	wake     chan struct{}
 
-	own        int // the gateway with which the client began
-	toOwn      rpcclient.Return
+	*route
 	isChecking atomic.Bool // set while the gateway is checked for silence, or left
 
 	// mu guards the fields below.
@@ -192,15 +191,15 @@ func (c *client) connection() *socket {
 // dial tries each gateway once, in turn, until one accepts.
 func (c *client) dial(ctx context.Context, dialTimeout time.Duration) (err error) {
 	c.mu.Lock()
-	first := c.gateway
+	gateway := c.gateway
 	c.mu.Unlock()
-	for tried := range c.gateways {
-		gateway := (first + tried) % len(c.gateways)
+	for range c.gateways {
 		attempt, cancel := context.WithTimeout(ctx, dialTimeout)
 		var conn *socket
 		conn, err = c.connect(attempt, gateway)
 		cancel()
 		if err != nil {
+			gateway = c.after(gateway)
 			continue
 		}
 		c.mu.Lock()
@@ -227,7 +226,7 @@ func (c *client) connect(ctx context.Context, gateway int) (*socket, error) {
 func (c *client) abandon(conn *socket) {
 	c.mu.Lock()
 	if c.conn == conn {
-		c.conn, c.gateway = nil, (c.gateway+1)%len(c.gateways)
+		c.conn, c.gateway = nil, c.after(c.gateway)
 		c.wallet.resend()
 	}
 	c.mu.Unlock()
@@ -241,6 +240,7 @@ func (c *client) checkTimeouts(ctx context.Context, now history.Time) {
 	c.mu.Lock()
 	w := &c.wallet
 	for len(w.pending) > 0 && now.Since(w.pending[0].Scheduled) >= timeout {
+		w.doubt(w.pending[0], now)
 		expired = append(expired, w.take(w.first))
 	}
 	conn, gateway := c.conn, c.gateway
@@ -260,11 +260,11 @@ func (c *client) checkTimeouts(ctx context.Context, now history.Time) {
 	case waited.Duration() >= rpcclient.SuspectAfter:
 		c.leaveIfSilent(conn, gateway)
 	case gateway != c.own:
-		c.returnIfDue(ctx, gateway)
+		c.returnIfDue(ctx, conn, gateway)
 	}
 	if conn != nil && !c.Stay {
-		c.noteWait(gateway, waited.Duration())
-		c.leaveIfLimping(ctx, conn, gateway)
+		c.leaveIfLimping(ctx, conn, gateway, waited.Duration())
+		c.leaveIfOverloaded(ctx, conn, gateway)
 	}
 }
 
@@ -287,8 +287,17 @@ func (c *client) takeAnswered(a *answer, id uint64, d refusalDetails) *request {
 	}
 	c.quietSince = a.arrived
 	r := c.wallet.take(id)
-	if r != nil && d.reason != refusal.None {
-		c.wallet.refused(r, d)
+	switch {
+	case r == nil:
+	case d.reason == refusal.None:
+		c.wallet.promised(r)
+	default:
+		if c.wallet.refused(r, d); r.Attempts > 1 {
+			c.wallet.doubt(r, a.arrived)
+		}
+	}
+	if d.reason == refusal.Overloaded {
+		c.noteShed(a.arrived)
 	}
 	return r
 }

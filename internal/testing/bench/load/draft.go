@@ -26,6 +26,7 @@ func (c *client) draft(a workload.Arrival) draft {
 	defer c.mu.Unlock()
 	if !r.isRepeat() {
 		c.wallet.foreseeNonces(r.Request)
+		c.askForDoubtfulNonces(r)
 	}
 	c.drafts = append(c.drafts, r)
 	return draft{a.At, c, r}

@@ -44,7 +44,7 @@ const (
 type Generator struct {
 	// Enough ends the arrivals early, once it holds a signal.
 	Enough <-chan os.Signal
-	// Stay keeps the clients at a gateway that limps.
+	// Stay keeps the clients at a gateway that limps or is overloaded.
 	Stay bool
 	// Lasted is how long the arrivals went on. It is valid once Run has returned.
 	Lasted time.Duration
@@ -59,8 +59,10 @@ type Generator struct {
 	checkers     []*checker
 	poller       *poll.Poller
 	silences     rpcclient.Silences
-	funds        *uint256.Int // what each account starts with
-	limps        []limpCheck  // by gateway
+	funds        *uint256.Int  // what each account starts with
+	news         []gatewayNews // by gateway
+
+	nonceQuestions errgroup.Group
 
 	start      atomic.Pointer[time.Time]
 	open       atomic.Int64 // requests that are scheduled and have not ended
@@ -83,7 +85,11 @@ func New(run *history.Run, gateways []string, label string) *Generator {
 		g.funds = genesis.Ether(publicEther)
 	}
 	g.tokens = make([]common.Address, chains)
-	g.limps = make([]limpCheck, len(gateways))
+	g.news = make([]gatewayNews, len(gateways))
+	for i := range g.news {
+		g.news[i].limps = make([]limpCheck, len(gateways))
+	}
+	g.nonceQuestions.SetLimit(maxNonceQuestions)
 	g.start.Store(new(time.Now()))
 	for range 1 + int(w.PeakRate())/run.Shares/ratePerChecker {
 		g.checkers = append(g.checkers, &checker{Generator: g, signatures: map[signedBatch]error{}})
@@ -96,7 +102,7 @@ func New(run *history.Run, gateways []string, label string) *Generator {
 			dialer:    dialerOf(i, w.Addresses),
 			checker:   g.checkers[len(g.clients)%len(g.checkers)],
 			wake:      make(chan struct{}, 1),
-			own:       len(g.clients) % len(gateways),
+			route:     newRoute(len(g.clients)%len(gateways), gateways),
 			gateway:   len(g.clients) % len(gateways),
 			wallet:    wallet{nonces: nonces{chains, next}, drafted: map[*uint32]uint32{}},
 		}
@@ -179,6 +185,7 @@ func (g *Generator) Run(ctx context.Context) {
 	cancel()
 	g.disconnect()
 	g.goroutines.Wait()
+	_ = g.nonceQuestions.Wait() // None fails.
 }
 
 func (g *Generator) now() history.Time { return history.TimeOf(time.Since(*g.start.Load())) }

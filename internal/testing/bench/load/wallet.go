@@ -41,6 +41,8 @@ type wallet struct {
 	nonces nonces
 	// drafted counts, for an entry of nonces, the valid requests that are signed ahead and have yet to take a nonce from it.
 	drafted map[*uint32]uint32
+	// doubts has the entries of nonces that may be wrong, and since when.
+	doubts map[*uint32]history.Time
 	// pending holds the request with ID first+i at index i. An element is nil once its request has ended, but the first
 	// element is never nil.
 	pending []*request
