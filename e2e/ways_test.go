@@ -232,9 +232,9 @@ func (n *timedNetwork) timeWay(b *testing.B, w way) {
 	})
 }
 
-// timeGoClient sends bundles of two legs, atOnce at a time.
+// timeGoClient sends bundles of two legs, atOnce at a time. The first round also asks for nonces, prices and the time.
 func (n *timedNetwork) timeGoClient(b *testing.B, atOnce int) {
-	const rounds = 100
+	rounds := max(100, 1000/atOnce)
 	sender := n.newAccount()
 	pipeline := n.client.Pipeline(b.Context(), sender.key)
 	calls := []client.Call{{Chain: "ferrow", To: sender.address}, {Chain: "quay", To: sender.address}}
@@ -250,7 +250,8 @@ func (n *timedNetwork) timeGoClient(b *testing.B, atOnce int) {
 			}
 			waits = append(waits, time.Since(began))
 		}
-		return waits
+		b.ReportMetric(waits[0].Seconds()*1000, "first-ms")
+		return waits[1:]
 	})
 }
 

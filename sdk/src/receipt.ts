@@ -41,9 +41,31 @@ const typeHashes = {
 }
 const nameAndVersion = ['Keelhaul', '1'].map(hashText)
 
-/** Hashes values of one word each. It throws if a number does not fit, or a string is not 32 bytes. */
+/** Joins values of one word each. It throws if a number does not fit, or a string is not 32 bytes. */
+function words(...values: (Hex | bigint | number)[]): Hex {
+  return concat(values.map((v) => (typeof v === 'string' ? parseData(v) : numberToHex(v, { size: 32 }))))
+}
+
 function hashWords(...values: (Hex | bigint | number)[]): Hash {
-  return keccak256(concat(values.map((v) => (typeof v === 'string' ? parseData(v) : numberToHex(v, { size: 32 })))))
+  return keccak256(words(...values))
+}
+
+/** Returns a `keccak256` that remembers its last input. */
+function hashRemembering(): (input: Hex) => Hash {
+  let last: { input: Hex; hash: Hash } | undefined
+  return (input) => {
+    if (last?.input !== input) last = { input, hash: keccak256(input) }
+    return last.hash
+  }
+}
+
+// Receipts mostly come in the order of their batch, and so share its digest, and most of their proof with the one before.
+const [hashDomain, hashFields, hashDigest] = [hashRemembering(), hashRemembering(), hashRemembering()]
+const hashAtLevel: ((pair: Hex) => Hash)[] = []
+
+/** Returns the root to which a proof leads from a leaf. The hashes must be in lower case, as `parseReceipt` returns them. */
+export function rootOf(leaf: Hash, proof: readonly Hash[]): Hash {
+  return proof.reduce((a, b, level) => (hashAtLevel[level] ??= hashRemembering())(concat(a < b ? [a, b] : [b, a])), leaf)
 }
 
 /**
@@ -64,9 +86,9 @@ export function hashPromise(promise: Statement): Hash {
 
 /** Returns the EIP-712 digest that a sequencer signs. */
 export function hashBatch({ chainId, salt }: Domain, batch: Batch): Hash {
-  const domain = hashWords(typeHashes.domain, ...nameAndVersion, chainId, salt)
+  const domain = hashDomain(words(typeHashes.domain, ...nameAndVersion, chainId, salt))
   const { epoch, firstSequence, count, root } = batch
-  return keccak256(concat(['0x1901', domain, hashWords(typeHashes.batch, epoch, firstSequence, count, root)]))
+  return hashDigest(concat(['0x1901', domain, hashFields(words(typeHashes.batch, epoch, firstSequence, count, root))]))
 }
 
 /** The most transactions that one promise covers. */
@@ -128,6 +150,19 @@ export function parseReceipt({ promise, batch, proof, signature }: Wire<Receipt>
 /** Returns a receipt as a gateway sends it, and as the `keelhaul` command reads it. */
 export function serializeReceipt({ promise, batch, proof, signature }: Receipt): Wire<Receipt> {
   return JSON.parse(toJson({ promise, batch, proof, signature }))
+}
+
+/** Is `parseReceipt` of `serializeReceipt`, without the text between them. */
+export function copyReceipt({ promise, batch, proof, signature }: Receipt): Receipt {
+  const legs = promise.legs.map(withQuantities)
+  return parseReceipt({ promise: { ...withQuantities(promise), legs }, batch: withQuantities(batch), proof, signature })
+}
+
+/** Returns an object with hex quantities for its own numbers. */
+function withQuantities<T extends object>(fields: T): Wire<T> {
+  const wire: Record<string, unknown> = {}
+  for (const [name, value] of Object.entries(fields)) wire[name] = typeof value === 'bigint' || typeof value === 'number' ? toHex(value) : value
+  return wire as Wire<T>
 }
 
 /** Encodes a value as JSON, with hex quantities for its numbers. */

@@ -1,7 +1,5 @@
 import {
   type Address,
-  concat,
-  type Hash,
   type Hex,
   hexToBigInt,
   isAddressEqual,
@@ -17,7 +15,7 @@ import { headerBaseFee, minGas } from './gas.js'
 import { chainById, longestSlotMs, type Network, type Rollup, sealOf } from './network.js'
 import { blocksAhead, blocksAheadCap, cloneRequest, type Options, type Request, unmetOption } from './options.js'
 import { penaltyRange } from './penalty.js'
-import { hashBatch, hashPromise, maxLegs, parseReceipt, type Receipt, requestId, serializeReceipt } from './receipt.js'
+import { copyReceipt, hashBatch, hashPromise, maxLegs, type Receipt, requestId, rootOf } from './receipt.js'
 import { signerOf } from './signer.js'
 
 /** A network that the client has just fetched. Its signers were read at or after settlement block `listedAt`. */
@@ -80,7 +78,7 @@ export async function verifySigner(network: Signers, receipt: Receipt): Promise<
     throw new InvalidReceiptError('proof', `a promise has 1 to ${maxLegs} legs`, receipt)
   if (promise.sequence < batch.firstSequence || promise.sequence - batch.firstSequence >= batch.count)
     throw new InvalidReceiptError('proof', 'its sequence number lies outside its batch', receipt)
-  if (proof.reduce(hashPair, hashPromise(promise)) !== batch.root)
+  if (rootOf(hashPromise(promise), proof) !== batch.root)
     throw new InvalidReceiptError('proof', "the proof does not lead from the promise to the batch's root", receipt)
   if (!/1[bc]$/.test(signature) || hexToBigInt(slice(signature, 32, 64)) > halfCurveOrder)
     throw new InvalidReceiptError('proof', 'a signature needs a low s, and v 27 or 28', receipt)
@@ -140,7 +138,7 @@ function lastSealOf(network: Network, receipt: Receipt): bigint {
 /** Returns a receipt as settlement would read it in a claim. The caller may have built it without `parseReceipt`. */
 function asSettlementReads(receipt: Receipt): Receipt {
   try {
-    return parseReceipt(serializeReceipt(receipt))
+    return copyReceipt(receipt)
   } catch (error) {
     throw new InvalidReceiptError('proof', `it is malformed: ${error}`, receipt)
   }
@@ -163,10 +161,6 @@ function checkSignerLasts(network: CurrentNetwork, receipt: Receipt) {
 function lastSureDeadline(network: CurrentNetwork): bigint {
   const inBlocks = (ms: bigint) => (ms + network.settlementBlockMs - 1n) / network.settlementBlockMs
   return network.listedAt + 2n * network.graceBlocks + inBlocks(15n * network.slotMs) + inBlocks(120_000n)
-}
-
-function hashPair(a: Hash, b: Hash): Hash {
-  return keccak256(concat(hexToBigInt(a) < hexToBigInt(b) ? [a, b] : [b, a]))
 }
 
 /**
