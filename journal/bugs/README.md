@@ -1212,7 +1212,7 @@ The command removes the last three from a bug that is no longer open.
 | 4103 | [After a one-way cut of a sequencer at full load, up to half of the requests are refused for 8 to 14 s](4103-refusals-after-a-one-way-cut.md) | open |
 | 4104 | [In a flood, the rate that is served swings, and answers take up to 7 s](4104-the-rate-swings-in-a-flood.md) | open |
 | 4105 | [All chains refused everything as `chain_lagging`, and no node said why](4105-closed-chains-name-no-cause.md) | fixed |
-| 4106 | [Clients do not spread over the healthy gateways](4106-clients-move-in-a-herd.md) | open |
+| 4106 | [Clients do not spread over the healthy gateways](4106-clients-move-in-a-herd.md) | fixed |
 | 4107 | [A plain request behind one with `mustSucceed` got `overloaded` from an idle gateway](4107-a-request-behind-a-trial-was-overloaded.md) | fixed |
 | 4108 | [With 70,000 broken promises, the bench gives up reading the balances](4108-the-bench-gives-up-on-many-balances.md) | fixed |
 | 4109 | [Above the full load, one shared disk stalls every log](4109-one-disk-stalls-every-log.md) | open |
@@ -1280,6 +1280,9 @@ The command removes the last three from a bug that is no longer open.
 | 4402 | [The book gives up a tried request's place before its next attempt](4402-kept-place-is-lost-before-the-next-attempt.md) | partly fixed |
 | 4403 | [The surety of an operator that a recovery has named returns to its replaced key](4403-surety-of-a-recovered-operator-returns-to-its-old-key.md) | fixed |
 | 4500 | [The linters refused the Go client's import of the rule for penalties](4500-a-list-in-the-makefile-refused-the-client.md) | fixed |
+| 4590 | [After a flood, the load generator keeps getting `nonce_too_low`](4590-generator-loses-track-of-nonces.md) | fixed |
+| 4591 | [A renewed bundle loses the mark of a whole bundle](4591-renewed-bundle-loses-its-mark.md) | fixed |
+| 4592 | [Retries multiply the load while every gateway is unavailable](4592-retries-multiply-an-outage.md) | fixed |
 | 4610 | [A damaged root of a pruned block spreads to each new disk](4610-a-damaged-root-spreads.md) | fixed |
 | 4611 | [The first checkpoint of a new term stops a replica whose disk is full](4611-a-new-term-needs-disk-space.md) | fixed |
 | 4612 | [A recovery that undoes a chain's only surety lifts the cap on its withdrawals](4612-an-undone-surety-lifts-the-cap.md) | fixed |
