@@ -71,6 +71,7 @@ func (c *Client) fetchClock(ctx context.Context) (*clockReading, error) {
 		}
 		reading := &clockReading{time.Now(), slots}
 		c.clock.Store(reading)
+		c.suggestions.CompareAndSwap(nil, suggestionsOf(slots)) // That spares a first request a round trip.
 		return reading, nil
 	})
 	if err != nil {

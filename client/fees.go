@@ -50,11 +50,16 @@ func (c *Client) fetchSuggestions(ctx context.Context) *suggestions {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	slots, _ := c.Slots(ctx)
+	fresh := suggestionsOf(slots)
+	c.suggestions.Store(fresh)
+	return fresh
+}
+
+func suggestionsOf(slots []Slot) *suggestions {
 	fresh := &suggestions{prices: map[uint64]uint64{}, fetched: time.Now()}
 	for _, slot := range slots {
 		fresh.prices[slot.ChainID] = slot.SuggestedGasPrice
 	}
-	c.suggestions.Store(fresh)
 	return fresh
 }
 

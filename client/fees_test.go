@@ -5,12 +5,14 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"math/big"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +22,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/memnet"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -308,6 +311,20 @@ func TestThePriceOfANewAccountIsPaidUpToTheCeiling(t *testing.T) {
 		}
 		if err := sendTogether(p, Call{})[0]; err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestAFirstRequestLearnsTheTimeAndThePricesInOneCall(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		var calls atomic.Int32
+		c := clientOf(new(tinyNetwork).serve(t, jsonrpc.Methods{"keelhaul_slots": func(context.Context, jsonrpc.Params) (any, error) {
+			calls.Add(1)
+			return []object{{"chainId": "0x1", "timeMs": hexutil.Uint64(time.Now().UnixMilli())}}, nil
+		}}))
+		c.clockFailed.Store(nil)
+		if txs := c.Pipeline(t.Context(), key).Send(Options{}, step(7)).Txs(); len(txs) != 1 || calls.Load() != 1 {
+			t.Errorf("%d transactions are signed, after %d calls", len(txs), calls.Load())
 		}
 	})
 }

@@ -18,6 +18,8 @@ We built a model of 150 clients with the same three gateways, on a virtual clock
 
 The SDK's model gave the same before, with 271 attempts a call.
 
+On a real network with 600 of the generator's connections and three gateways, killing one left 402 and 202 before, and 307 and 301 now.
+
 ## The options
 
 These were judged by reasoning, and only the chosen ones were built.

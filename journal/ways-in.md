@@ -130,3 +130,35 @@ sequencers' time, of which look-ups have 8% of a core, but the run shows no clea
 
 **We had guessed wrongly** that this scan made the tail. Of 59 waits of over 12 ms inside the look-ups and estimates, 52 were an oracle's proof that it is
 current, at up to 140 ms. That proof cannot end while the oracle judges a block, which has a second's promises. It is now the worst gap.
+
+## The clients, in release 7
+
+These are two runs each of `BenchmarkWaysIn`, in turn, on 16 cores of a busy machine, with data in memory. So they are only hints.
+
+| p50 / p99, ms | `f030f396` | now |
+| --- | --- | --- |
+| a lone request on a WebSocket | 1.0 / 1.6, 1.1 / 1.3 | 1.1 / 1.6, 1.1 / 1.4 |
+| a batch of 100 | 2.6 / 6.2, 3.0 / 5.5 | 2.8 / 6.2, 2.9 / 6.1 |
+| 16 legs | 1.2 / 1.9, 1.6 / 2.7 | 1.5 / 4.2, 1.7 / 3.9 |
+| 128 KB | 2.7 / 8.4, 3.3 / 4.5 | 3.1 / 5.5, 3.3 / 5.4 |
+| a transaction's status | 4.1 / 51, 4.5 / 66 | 2.3 / 36, 2.7 / 86 |
+| Go client, one bundle | 1.5 / 2.0, 1.7 / 2.5 | 1.7 / 2.4, 1.8 / 2.6 |
+| Go client, 100 at once | 24 / 32, 22 / 34 | 23 / 34, 28 / 35 |
+| SDK, one bundle | 10.1 / 14, 10.7 / 14 | 7.4 / 9.2, 8.1 / 10 |
+| SDK, 100 at once | 385 / 407, 399 / 404 | 376 / 425, 363 / 389 |
+
+**The Go client's p99 of 10.8 ms was its first request**, the slowest of 100, which asks for nonces, the time and prices, and takes 7 to 9 ms.
+The benchmark now reports it apart. After these runs, the time and the prices were given one call, which saves a round trip.
+
+| receipts that one core verifies in a second, in batches of | 1 | 16 | 256 |
+| --- | --- | --- | --- |
+| Go (`BenchmarkVerify`), unchanged | 17,000 to 17,500 | 90,000 to 119,000 | 114,000 to 131,000 |
+| SDK (sdk/test/verify-speed.ts), before | 680 to 710 | 2,400 to 3,100 | 2,600 to 3,400 |
+| SDK, now | 630 to 720 | 4,300 to 4,900 | 6,800 to 9,300 |
+
+The SDK now hashes a batch's digest, and each node that neighbouring proofs share, only once. It also checks a receipt's form without JSON. We
+did not time these apart, and they explain only a part of the lone bundle's gain.
+
+**What stands in the way.** In a profile of a lone bundle, viem's two signatures take 1.9 ms, the check of the batch's signature 1.4, Keccak 0.7
+and `fetch` 0.5. All of that is JavaScript in libraries, and the signing belongs to the user's account. The slow look-ups of a status were not
+traced again, and probably still wait for an oracle that is judging a block. The p99 of 16 legs was worse in both runs, and we did not find out why.

@@ -9,5 +9,6 @@
 - **Fix:** Each client has [its own order and its own times](../spreading-clients.md), in Go, in the SDK and in the load generator.
 - **Cost:** A client may settle at any given gateway that is within an eighth and 1.5 ms of its first, which takes five small calls.
   It leaves a limping gateway up to 1 s later. It tries a flapping one again after at most a minute.
+  A Node.js program that runs for over half a second may probe a silent gateway that it never used before, and so meet bug 1924.
 - **Test:** `TestTheClientsOfAFailedEndpointSpreadOverTheOthers`, `TestTheConnectionsOfAFailedGatewaySpreadOverTheOthers`, and the
   models in client/crowd_test.go and sdk/test/crowd.test.ts.

@@ -11,5 +11,7 @@
   sent once and refused never lands, was clean. Both clients keep such an outcome unknown.
 - **Fix:** After such a refusal, or a timeout, the sender asks for its pending nonce when its next request is drafted, 80 ms ahead.
   To send the request again until it is settled, as the clients do, would have added to the flood.
+  In a flood with two pauses of gateways, 8,113 shed requests had been admitted, and 9 `nonce_too_low` came later than 8 s after it. We did
+  not trace those. The old generator got 4 for 864 in the same workload, so this pair of runs proves little. In the first flood it got 1,686 for 19,220.
 - **Cost:** Up to 32 reads are under way, and only after such refusals.
 - **Test:** `TestASenderAsksForItsNonceAfterTheRefusalOfASecondCopy`.
