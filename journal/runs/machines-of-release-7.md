@@ -8,3 +8,65 @@ On one machine the nodes share their cores and one disk, and no link is ever ful
 2. What is served in each second at 1.5 and 3 times the capacity, with and without a failover, and how soon is all normal (4104)? Why do refusals outlast a one-way cut (4103)?
 3. Does a chain go on after its host's clock was an hour ahead (4100)?
 4. What does each change to the leader's link and to overload gain, and does it hold under faults at full load, and beside release 6's nodes?
+
+## The machines and the method
+
+Twenty virtual machines of [the same kind as before](../machines.md#the-machines), with BBR and a round trip of 2 ms at best: sequencers with 8 cores, five gateways with 6,
+three hosts of chains with 4, members with 3, five generators with 5, and one for the audits. At any time, the hosts of four to eight of them withheld 1 to 4 cores, so single runs differ widely.
+Each run has a new network and seed, steady.json's mix, and a ramp of 5 s. We sampled the kernel's counters and the nodes' metrics every second.
+The generators cannot triple the natural ceiling. So in the *capped* runs, each sequencer's link carries 112 MB/s each way.
+
+## Where the time goes, before the changes
+
+The build is `40516146`. Each column is one run. Times are in ms, as "typical / the slowest 1%".
+
+| offered each second | the least | 40,000 | 100,000 | 170,000 |
+| --- | --- | --- | --- | --- |
+| **a receipt** | **6.7** | **21 / 65** | **36 / 145** | **194 / 1,552**, with 10 s at 40,000 |
+| served | | all | all | 135,000 |
+| the floor, by generator | | 18 to 23 / 158 to 166 | 19 to 24 / 147 to 169 | 59 to 291 / 562 to 1,300, at 200,000 |
+| the busiest gateway decodes, with the wait for that | 0.1 | 0.4 / 4 | 0.4 / 3 | 10 / 608 |
+| from there to the leader and back, with all rows below | 4.6 | 15 / 48 | 23 / 73 | 134 / 355 |
+| the frame waits for an entry | | 0.4 / 2.6 | 0.3 / 7 | 1.2 / 82 |
+| **a majority fsyncs it** | 2.4 | 5.3 / 20 | 11 / 34 | **34 / 119** |
+| (one write, within that) | 0.4 | 1.1 / 4.8 | 0.9 / 5.6 | 2 / 26 |
+| it waits for a permit | 0 | 0 / 0 | 0 / 20 | **22 / 89** |
+| the book decides; the leader signs | 0.2 | 0.3 / 2.1; 0.4 / 2.8 | 0.5 / 3.6; 0.4 / 3.9 | 1.1 / 7; 0.9 / 16 |
+| the leader's MB/s out; the floor's | | 96; 49 | 237; 121 | 331; 233 |
+| its loop is busy; the book within that | | 43%; 24% | 61%; 42% | 77%; 57% |
+
+The least is [counted as before](../where-the-time-goes-on-machines.md#the-table). Each cell below has the cores that **computed / ran the kernel / waited for the disk / were withheld / were idle**.
+The kernel's share is mostly sending and receiving. The tunnel's process took 0.4 to 0.6 cores of the leader, and up to 0.9 of a gateway.
+
+| | 40,000 | 100,000 | 170,000 |
+| --- | --- | --- | --- |
+| the leader, of 8 | 1.5 / 1.8 / 0.2 / 2.0 / 2.4 | 2.7 / 1.8 / 0.3 / 0.7 / 2.4 | 3.5 / 2.1 / 0.2 / 0.3 / 1.8 |
+| the quicker follower, of 8 | 0.4 / 0.7 / 0.2 / 0 / 6.8 | 1.0 / 1.1 / 0.3 / 0.7 / 4.8 | 1.1 / 1.3 / 0.2 / 0.3 / 5.1 |
+| the busiest gateway, of 6 | 1.0 / 1.6 / 0 / 0.6 / 2.7 | 1.7 / 1.9 / 0 / 0 / 2.3 | 2.3 / 1.8 / 0 / 0.7 / 1.1 |
+| a member, of 3 | 0.4 / 0.6 / 0.1 / 0.3 / 1.7 | 0.7 / 1.0 / 0.1 / 0.8 / 0.4 | 0.8 / 1.4 / 0 / 0.5 / 0.2 |
+
+**Why the last were last.** At 40,000, slower machines: gateways whose hosts withheld 3 cores waited 22 to 25 ms for the leader, and the others 14 to 16. Most of a receipt's time is hops, as the floor's is.
+**The ceiling** was 135,000, and 170,000 to 190,000 in a run on calmer hosts. The leader's link and its loop end together, and neither a tunnel nor a gateway was full.
+Entries wait for the link, and permits behind them. When a slower sequencer led with one follower, it sent only 200 MB/s, and its loop was 73 to 95% busy at 130,000 to 145,000.
+
+## The first set: every run
+
+It took 33 minutes and 57 core-hours. Every audit was clean, and no promise broke. Rates are in thousands a second.
+
+| build | load and faults | result |
+| --- | --- | --- |
+| `40516146` | 40; 100; 170 | The table above. |
+| `40516146` | 100 | 89% served, at 25 / 99 ms. One host had chains with 54% of the legs, and lost 2 of its 4 cores, so they lagged. We spread the chains evenly afterwards. |
+| the floor | 40; 100; 200 | The table above. |
+| the floor | 100, capped | About 90, which fills the link. |
+| `40516146` | 210 for 18 s; the leader is killed in the tenth | 154 194 193 184 180 170 184 165 102, then 139 131 124 129 121 110 139 98 120. The gap was 108 ms. All was normal 1 s after the flood. One gateway refused 30 to 40 and served 15 to 20, while another refused none and served 35 to 40. |
+| `40516146` | 75, capped; a follower is killed for 5 s | 41 42 48 49 50 47 51, and so on. Receipts took 58 / 1,995 ms. **While the follower caught up: 12 26 15 18.** We had meant to kill the leader. |
+| `40516146` | 150, capped; the same | 42 42 51 53 54 54, and so on; 82 / 1,405 ms, most of it in the gateways' queues. In the catch-up: 19 25 19 18 20, while it took 70 to 116 MB/s. |
+| `40516146` | 150, capped; the leader is killed for 5 s | 43 44 47 54 54 54 53 54 50, then 63 65 61 59 59, and in the catch-up 47 8 9 32. Receipts took 98 / 1,667 ms. Normal 1 s after. One more such run was lost to a mistake in our script. |
+| a first trial of the leader's grants | the same | 42 51 46 49 50 50 50 50 47, then 47 52 59 58 39, and 41 16 14 17 26 42; 208 / 1,851 ms. The new leader granted too much: frames waited 102 / 927 ms. |
+| `40516146` | 40; six one-way cuts of 6 s, which all hit followers | Nothing refused; 13 / 42 ms. |
+| `40516146` | 40; four one-way cuts of the leader, while one follower is stopped 20 ms in every 50 | Nothing refused. The longest gap was 347 ms. **So bug 4103 did not repeat.** |
+| `40516146` | 30, capped; the host of two chains is an hour ahead for 3 s | Nothing refused, and all nodes ready. **The fix of bug 4100 holds.** |
+| `50d6022b`, in which followers forward the legs | 100 | All served, at 36 / 108 ms, with 2,041 bytes a request against 2,296. The leader took legs back 12 times a second. |
+| with a first trial of passing entries on | 100 | 93.5% served, at 97 / 870 ms, with 1,976 bytes. Its leader's host withheld up to 2.6 cores. |
+| the same | 100, capped | 67 served, with 1,500 bytes, and 1,200 at 30. |
