@@ -11,4 +11,4 @@
 - **Cost:** After a suspension, a chain waits for the next settlement block before it moves its time. After a long stop, it opens only once it has fetched the list with its gap.
 - **Test:** `TestAStepOfAChainsClockDisturbsNobody` and `TestServiceIsNormalSoonAfterAHostsClockWasFarWrong` play steps of up to a year on whole nodes.
   `TestAChainFollowsAStepOfItsClockOnlyAsFarAsTheOtherRolesDo`, `TestAGapNeedsSettlementsWord`, `TestAChainGetsNoPromisesWhileTheRecordLacksItsGap`.
-  It has not been played again on separate machines.
+  It held [on separate machines](../runs/machines-of-release-7.md) too, in one run.
