@@ -200,10 +200,14 @@ func (g *gateway) slotWithoutLeader(rules *genesis.Genesis, chain int, now time.
 	if isKnown && now.UnixMilli()-rules.SealMs(chain, final+1) > minStopForGap.Milliseconds() { // The clock would count the gap's slots.
 		open = final + 1
 	}
+	closedUntilMs := uint64(now.Add(g.node.Net.Tuning.Cutoff).UnixMilli())
+	if heard := g.pipeline.Heard(); heard != nil && chain < len(heard.Slots) { // A request's blocks count from that heartbeat.
+		closedUntilMs = max(closedUntilMs, heard.Slots[chain].ClosedUntilMs+uint64(max(0, now.Sub(heard.At).Milliseconds())))
+	}
 	return protocol.OpenSlot{
 		OpenBlock:         open,
 		TimeMs:            uint64(now.UnixMilli()),
-		ClosedUntilMs:     uint64(now.Add(g.node.Net.Tuning.Cutoff).UnixMilli()),
+		ClosedUntilMs:     closedUntilMs,
 		MinGasPrice:       rules.Chains[chain].BaseFee,
 		SuggestedGasPrice: rules.Chains[chain].BaseFee,
 	}

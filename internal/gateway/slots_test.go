@@ -14,8 +14,8 @@ import (
 )
 
 func (s *testNetwork) firstSlot() (slot struct {
-	FinalBlock, TimeMs hexutil.Uint64
-	Accepting          bool
+	FinalBlock, TimeMs, ClosedUntilMs hexutil.Uint64
+	Accepting                         bool
 }) {
 	var slots []json.RawMessage
 	if err := json.Unmarshal(s.post("/", "keelhaul_slots", "[]").Result, &slots); err != nil || json.Unmarshal(slots[0], &slot) != nil {
@@ -37,6 +37,18 @@ func TestTheFinalBlockIsKnownWithoutALeader(t *testing.T) {
 	}
 	if slot := s.firstSlot(); slot.FinalBlock != 7 {
 		t.Errorf("after the leader, the slot is %+v", slot)
+	}
+}
+
+func TestBlocksThatTheLastLeaderHasClosedStayClosedWithoutALeader(t *testing.T) {
+	s := newTestNetwork(t)
+	closedUntilMs := uint64(time.Now().Add(time.Hour).UnixMilli())
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, editSlots: func(slots []protocol.OpenSlot) { slots[0].ClosedUntilMs = closedUntilMs }})()
+	for s.firstSlot().Accepting {
+		time.Sleep(tick)
+	}
+	if slot := s.firstSlot(); uint64(slot.ClosedUntilMs) < closedUntilMs {
+		t.Errorf("clients are told that seals are closed until %d, but their requests count from %d", uint64(slot.ClosedUntilMs), closedUntilMs)
 	}
 }
 
