@@ -1280,6 +1280,7 @@ The command removes the last three from a bug that is no longer open.
 | 4402 | [The book gives up a tried request's place before its next attempt](4402-kept-place-is-lost-before-the-next-attempt.md) | partly fixed |
 | 4403 | [The surety of an operator that a recovery has named returns to its replaced key](4403-surety-of-a-recovered-operator-returns-to-its-old-key.md) | fixed |
 | 4500 | [The linters refused the Go client's import of the rule for penalties](4500-a-list-in-the-makefile-refused-the-client.md) | fixed |
+| 4501 | [Without a leader, `keelhaul_slots` forgot how far the last one had closed](4501-slots-without-a-leader-reopen-closed-blocks.md) | fixed |
 | 4590 | [After a flood, the load generator keeps getting `nonce_too_low`](4590-generator-loses-track-of-nonces.md) | fixed |
 | 4591 | [A renewed bundle loses the mark of a whole bundle](4591-renewed-bundle-loses-its-mark.md) | fixed |
 | 4592 | [Retries multiply the load while every gateway is unavailable](4592-retries-multiply-an-outage.md) | fixed |
