@@ -48,15 +48,14 @@ soak: build
 	mkdir -p run && dir=$$(mktemp -d run/soak-XXXXXX) && \
 		bin/keelhaul bench --workload workloads/soak.json --seed $$(date +%s) --dir $$dir --report $$dir.json
 
-# make test runs five stages of lanes, and then prints the tests' times, all failures and all skips. The first two take every core,
+# make test runs four stages of lanes, and then prints the tests' times, all failures and all skips. The first two take every core,
 # and together could take all memory. The others keep real time, and the networks count on all cores. The lanes of a stage run side by
 # side, unless the machine has fewer than eight cores. `make test LANES=units` runs only one. See journal/ci.md.
 STAGE_1 = build cores cores-race lint
 STAGE_2 = whole
 STAGE_3 = units gateway engine
-STAGE_4 = catch-up
-STAGE_5 = networks overload
-LANES = $(STAGE_1) $(STAGE_2) $(STAGE_3) $(STAGE_4) $(STAGE_5)
+STAGE_4 = networks overload
+LANES = $(STAGE_1) $(STAGE_2) $(STAGE_3) $(STAGE_4)
 RESULTS = run/test
 # The directory is a goal so that a stage without lanes does nothing.
 RUN_LANES = $(MAKE) --no-print-directory $(if $(filter 1 2 3 4 5 6 7,$(CORES)),-j1,-j) --silent $(RESULTS)
@@ -68,7 +67,6 @@ test: browser promtool nginx tinyproxy node_modules/.package-lock.json
 	@+$(RUN_LANES) $(addprefix run-lane-,$(filter $(LANES),$(STAGE_2)))
 	@+$(RUN_LANES) $(addprefix run-lane-,$(filter $(LANES),$(STAGE_3)))
 	@+$(RUN_LANES) $(addprefix run-lane-,$(filter $(LANES),$(STAGE_4)))
-	@+$(RUN_LANES) $(addprefix run-lane-,$(filter $(LANES),$(STAGE_5)))
 	@go run ./internal/testing/lanes $(LANES:%=$(RESULTS)/%)
 
 # A lane's output goes to its .log too, and its tests' events to its .json. It makes a file .ok if it passes.
@@ -114,13 +112,8 @@ lane-overload:
 FEW_CORES = GOMAXPROCS=$(shell echo $$(( $(CORES) < 8 ? $(CORES) : 8 )))
 SLOWEST_UNITS = sequencer recovery gateway settlement sequencer/admission record/rules platform/config platform/disk
 lane-units:
-	$(FEW_CORES) $(GO_TEST) -race -skip $(CATCH_UP) -p $$(( ($(CORES) + 2) / 3 )) $(wildcard $(SLOWEST_UNITS:%=./internal/%)) \
+	$(FEW_CORES) $(GO_TEST) -race -p $$(( ($(CORES) + 2) / 3 )) $(wildcard $(SLOWEST_UNITS:%=./internal/%)) \
 		$$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)|/$(MODEL)')
-
-# This test keeps four nodes busy in one process, so it needs its cores to itself (bug 4304).
-CATCH_UP = TestWipedNodesComeBackAfterPruningAndAReplayAgrees
-lane-catch-up:
-	$(FEW_CORES) $(GO_TEST) -race ./internal/settlement -run $(CATCH_UP)
 
 lane-engine:
 	$(FEW_CORES) $(GOTESTSUM) --raw-command -- go -C engine test -json -count=1 -timeout $(TIMEOUT) -race ./...

@@ -146,6 +146,8 @@ func (d *downloadRelay) copyFrom(ctx context.Context, w http.ResponseWriter, url
 		http.NewResponseController(w).SetWriteDeadline(time.Now().Add(downloadTimeout))
 		if _, failed := w.Write(buffer[:n]); failed != nil {
 			err = failed
+		} else if err == nil && n < len(buffer) { // The node may pause now, as it does between a header and a checkpoint.
+			task.Wait(func() { err = http.NewResponseController(w).Flush() })
 		}
 	}
 	if err != io.EOF {

@@ -27,7 +27,10 @@ func WriteChunk(w io.Writer, parts ...[]byte) error {
 }
 
 // ReadChunk reads what WriteChunk wrote. It returns io.EOF only between chunks.
-func ReadChunk(r *bufio.Reader) ([]byte, error) {
+func ReadChunk(r interface {
+	io.Reader
+	io.ByteReader
+}) ([]byte, error) {
 	length, err := binary.ReadUvarint(r)
 	if err != nil {
 		return nil, err

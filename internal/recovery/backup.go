@@ -48,6 +48,8 @@ type backup struct {
 	record  *verdictstore.Store
 	// members are asked in this order. The first is the last one that was ready, and so has recent copies.
 	members []string
+	// passedOver is how many of the last members were not ready when the record was copied.
+	passedOver int
 }
 
 // Backup writes all that is final into the empty directory dir: the record, and each chain's accounts and retained
@@ -162,9 +164,9 @@ func (b *backup) beginWith(member int) {
 }
 
 // fromAnyMember tries the members in turn.
-func (b *backup) fromAnyMember(try func(member string) error) error {
+func fromAnyMember(members []string, try func(member string) error) error {
 	var failures []error
-	for _, member := range b.members {
+	for _, member := range members {
 		err := try(member)
 		if err == nil {
 			return nil
@@ -175,12 +177,13 @@ func (b *backup) fromAnyMember(try func(member string) error) error {
 }
 
 func (b *backup) copyRecord(ctx context.Context) error {
-	return b.fromAnyMember(func(member string) error {
+	return fromAnyMember(b.members, func(member string) error {
 		header, err := b.record.Pull(ctx, verdictstore.HTTPSource(b.network, member), chunkTimeout)
 		if err == nil && !header.Ready {
 			return errors.New("it is not ready")
 		} else if err == nil {
-			b.beginWith(slices.Index(b.members, member))
+			b.passedOver = slices.Index(b.members, member)
+			b.beginWith(b.passedOver)
 		}
 		return err
 	})
@@ -207,8 +210,11 @@ func (b *backup) copyAccounts(ctx context.Context, chain int) error {
 			return err
 		})
 	}
-	err := b.fromAnyMember(func(member string) error {
-		return copies.AsChain(b.fetch, name)(ctx, member, protocol.ChainCheckpoint, nil, save)
+	// The newer the checkpoint, the fewer blocks must be copied before the members prune them.
+	fetch, mayBeReady := copies.AsChain(b.fetch, name), len(b.members)-b.passedOver
+	members := append(copies.NewestFirst(ctx, fetch, b.members[:mayBeReady]), b.members[mayBeReady:]...)
+	err := fromAnyMember(members, func(member string) error {
+		return fetch(ctx, member, protocol.ChainCheckpoint, nil, save)
 	})
 	if errors.Is(err, io.EOF) {
 		return nil

@@ -72,6 +72,6 @@ func (d *Store) writeCheckpoint(ctx context.Context, c *machine.Checkpoint, byte
 	if err != nil {
 		return err
 	}
-	d.saved.Store(&savedCheckpoint{c.Final.Number, d.checkpointBytes()})
+	d.saved.Store(&savedCheckpoint{c.Final.Number, d.checkpointBytes(), d.saved.Load().serial + 1})
 	return removeVersion1(d.node.DataDir)
 }

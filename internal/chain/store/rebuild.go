@@ -132,11 +132,11 @@ func (d *Store) confirmAncestors(final blockstore.ID) {
 	}
 }
 
-// fetchState returns the state at the target, from the first checkpoint that leads there. It tries each keeper's, and
-// then this disk's, which may be much older.
+// fetchState returns the state at the target, from the first checkpoint that leads there. It tries the keepers', newest
+// first, and then this disk's, which may be much older.
 func (d *Store) fetchState(ctx context.Context, target machine.RebuildTarget) (*machine.State, error) {
 	var problems []error
-	for _, owner := range append(slices.Clone(target.Keepers), d.node.Name) {
+	for _, owner := range append(copies.NewestFirst(ctx, d.fetch, target.Keepers), d.node.Name) {
 		state, err := d.readFinalState(ctx, owner)
 		if err == nil {
 			err = d.advance(ctx, state, target)

@@ -93,6 +93,8 @@ type Store struct {
 type savedCheckpoint struct {
 	block promise.BlockNumber // only earlier blocks may be pruned
 	bytes int64               // 0 unless the file is intact and of this version, so that the keepers can use it
+	// serial is that of copies.Manifest.
+	serial uint64
 }
 
 // Open opens a chain's disk and returns the state that the disk holds. If a part of the disk is lost, the first
@@ -211,7 +213,7 @@ func (d *Store) restore(log machine.Log) (state *machine.State, err error) {
 	case err != nil:
 		d.node.Logger.Warn("the disk is incomplete", "error", err)
 	}
-	d.saved.Store(&savedCheckpoint{state.LastFinal(), bytes})
+	d.saved.Store(&savedCheckpoint{block: state.LastFinal(), bytes: bytes})
 	return state, nil
 }
 
@@ -294,7 +296,7 @@ func (d *Store) noteFinal(height uint64, final blockstore.ID) {
 // Publish tells the keepers' feed of the chain's progress, and of the checkpoint.
 func (d *Store) Publish(p copies.Progress) {
 	if saved := d.saved.Load(); saved.bytes > 0 {
-		p.Checkpoint = saved.block
+		p.Checkpoint, p.Serial = saved.block, saved.serial
 	}
 	p.FirstKept, p.State = d.History.Kept.Block(), d.state.Block().Number
 	d.feed.Publish(p)

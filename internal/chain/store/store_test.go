@@ -118,7 +118,7 @@ func newPrunableStore(t *testing.T) (*diskRig, *Store) {
 	r.store(r.Records...)
 	d, _, err := r.open(0)
 	Want(t, "error", err, nil)
-	d.saved.Store(&savedCheckpoint{finalBlocks, 1})
+	d.saved.Store(&savedCheckpoint{block: finalBlocks, bytes: 1})
 	return r, d
 }
 
@@ -150,7 +150,7 @@ func TestBlocksAgeByTheSettlementHeightAlsoAcrossRestarts(t *testing.T) {
 			var err error
 			d, _, err = r.open(0)
 			Want(t, "error", err, nil)
-			d.saved.Store(&savedCheckpoint{finalBlocks, 1})
+			d.saved.Store(&savedCheckpoint{block: finalBlocks, bytes: 1})
 		}
 	}
 }

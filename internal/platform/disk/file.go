@@ -110,7 +110,7 @@ func ReadFileOn(fsys FS, path string, read func(*bufio.Reader) error) error {
 	if size < 0 || !bytes.Equal(want, sum.Sum(nil)) {
 		return fmt.Errorf("%s: %w", path, ErrCorrupt)
 	}
-	return read(bufio.NewReaderSize(io.NewSectionReader(f, 0, size), pieceBytes))
+	return read(bufio.NewReaderSize(io.NewSectionReader(f, 0, size), int(min(pieceBytes, pageEnd(fileSize)))))
 }
 
 // RateLimitedWriter returns a writer for a checkpoint of l. The writer keeps to bytesPerSecond, since l needs the same

@@ -7,21 +7,28 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/store"
+	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/recordstore"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// checkpointEvery is the number of blocks between two checkpoints. A checkpoint is written only when the next one is
-// taken. So the written one still has its blocks if the store loses its end, and a replay of a pruned record always has
-// some blocks to judge afresh. The Store then waits for the last write, which a slow disk must have had time for.
+// checkpointEvery is the number of blocks between two checkpoints of a small state. A checkpoint is written only that many
+// blocks after it was taken. So the written one still has its blocks if the store loses its end, and a replay of a pruned
+// record always has some blocks to judge afresh. Before it takes the next, the Store waits for the last write.
 const checkpointEvery = 15
+
+// The state grows with every payment, and a checkpoint holds all of it. So the next is taken only once the blocks since the
+// last outweigh that, without its open promises. Checkpoints then cost a bounded amount for each block, and the blocks that a
+// start judges again about as much as the checkpoint that it loads. A block weighs its bytes and blockWeight.
+const blockWeight = 32 << 10
 
 // A start judges up to two intervals again, at about 50 ms a block under full load, and after a power cut service waits
 // for that (G22). So while no write is under way, a busy record does not wait for the interval's end. It writes the
@@ -50,6 +57,10 @@ type checkpointer struct {
 	unsaved  func() [][]byte  // encodes it; nil once its write has begun
 	savedAt  uint64           // the height of the checkpoint that is on the disk, or is being written
 	saving   chan error       // gets the result of the save that takeIfDue started; nil if there is none
+
+	openBytes   int64        // how much of the checkpoint that was taken last is open promises
+	weightSince int64        // of the blocks after it
+	savedWeight atomic.Int64 // the size of the last checkpoint that takeIfDue has written, without its open promises
 }
 
 func openCheckpointFiles(dir string, options disk.Options) (*store.Checkpoints, error) {
@@ -76,6 +87,7 @@ func (c *checkpointer) close() error { return errors.Join(c.awaitSave(), c.files
 // take notes a checkpoint, which is written some blocks later.
 func (c *checkpointer) take(state *rules.State) {
 	c.unsaved, c.takenAt, c.recorded = state.Snapshot(), state.Height, state.Recorded
+	c.openBytes, c.weightSince = int64(len(state.Open)), 0
 }
 
 // follows reports whether at least that many blocks and promises have followed the checkpoint that was taken last.
@@ -83,21 +95,23 @@ func (c *checkpointer) follows(state *rules.State, blocks uint64, promises promi
 	return state.Height >= c.takenAt+blocks && state.Recorded >= c.recorded+promises
 }
 
-// takeIfDue takes a checkpoint when one is due. It starts to write the previous one and to prune behind it, then or earlier.
-// Writing and pruning run on another goroutine, because they wait when the disk is slow, and verdicts should not.
+// takeIfDue follows block b, and takes a checkpoint when one is due. It starts to write the previous one and to prune behind it,
+// then or earlier. Writing and pruning run on another goroutine, because they wait when the disk is slow, and verdicts should not.
 // takeIfDue returns the error of an earlier write that has ended.
-func (c *checkpointer) takeIfDue(state *rules.State) error {
+func (c *checkpointer) takeIfDue(state *rules.State, b *record.Block) error {
+	c.weightSince += blockWeight + int64(len(b.Bytes))
 	isIdle := c.saving == nil || len(c.saving) > 0
-	isOld := c.takenAt == 0 || c.follows(state, checkpointEvery, 0) || (isIdle && c.follows(state, blocksBetween, promisesBetween))
-	isDue := state.Height >= c.firstAt && isOld
+	isOld := c.follows(state, checkpointEvery, 0) || (isIdle && c.follows(state, blocksBetween, promisesBetween))
+	isOutweighed := c.weightSince >= c.savedWeight.Load()
+	isDue := state.Height >= c.firstAt && (c.takenAt == 0 || (isOld && isOutweighed))
 	if !isDue && !isIdle {
 		return nil
 	}
-	writes := isDue || (c.unsaved != nil && c.follows(state, blocksBeforeWrite, promisesBeforeWrite))
+	writes := isDue || (c.unsaved != nil && (isOld || c.follows(state, blocksBeforeWrite, promisesBeforeWrite)))
 	if err := c.awaitSave(); err != nil || !writes {
 		return err
 	}
-	previous := c.unsaved
+	previous, openBytes := c.unsaved, c.openBytes
 	if previous != nil {
 		c.unsaved, c.savedAt = nil, c.takenAt
 	}
@@ -111,7 +125,9 @@ func (c *checkpointer) takeIfDue(state *rules.State) error {
 	go func() {
 		var err error
 		if previous != nil {
-			err = c.save(savedAt, previous()...)
+			parts := previous()
+			c.savedWeight.Store(int64(wire.LengthOf(parts)) - openBytes)
+			err = c.save(savedAt, parts...)
 		}
 		if err == nil {
 			err = c.blocks.Prune(keep, c.maxBytes, c.maxAge)

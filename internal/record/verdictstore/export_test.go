@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
@@ -38,4 +39,13 @@ func (s *Store) DelayNextSave() (release func()) {
 
 func WriteRoots(dir string, keepsAll bool, first uint64, roots []byte) error {
 	return (&rootFiles{disk.OS, dir, keepsAll}).write(first, roots)
+}
+
+// ReadCheckpoint reads the start of a stream as the Pull of an empty Store does.
+func ReadCheckpoint(ctx context.Context, source Source, timeout time.Duration) (checkpoint []byte, err error) {
+	err = openStream(ctx, source, 1, timeout, new(StreamHeader), func(in streamReader) (err error) {
+		checkpoint, err = in.checkpoint()
+		return err
+	})
+	return checkpoint, err
 }

@@ -90,6 +90,8 @@ func (w deadlineWriter) Write(p []byte) (int, error) {
 	return w.ResponseWriter.Write(p)
 }
 
+func (w deadlineWriter) Flush() error { return http.NewResponseController(w.ResponseWriter).Flush() }
+
 // HTTPSource returns the Source that reads the record endpoint of a member.
 func HTTPSource(network *config.Network, member string) Source {
 	return func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error {

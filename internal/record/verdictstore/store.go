@@ -240,7 +240,7 @@ func (s *Store) Add(b *record.Block) error {
 		err = s.publishHead()
 	}
 	if err == nil {
-		err = s.checkpoints.takeIfDue(s.state)
+		err = s.checkpoints.takeIfDue(s.state, b)
 	}
 	return s.fatal(err)
 }

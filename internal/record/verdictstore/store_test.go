@@ -5,10 +5,15 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
+	"math/big"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	. "github.com/keelhaul/keelhaul/internal/record/verdictstore"
@@ -90,6 +95,40 @@ func TestVerdictsGoOnWhileACheckpointWaitsForTheDisk(t *testing.T) {
 	if release(); f.Close() == nil {
 		t.Error("a checkpoint cannot be written without its directory, but the error was lost")
 	}
+}
+
+// payMany breaks a promise to each of that many beneficiaries, in blocks of under 256 KiB.
+func payMany(g *rulestest.Game, count int) {
+	for i := range count {
+		p := g.Promise(1, 1, g.Leg(rulestest.Ferrow, g.Headers[rulestest.Ferrow].Number+1, 0, 1))
+		p.Beneficiary = common.BigToAddress(big.NewInt(int64(i)))
+		if g.AddStatement(p); i%2000 == 0 {
+			g.EndBlock()
+		}
+	}
+	g.EndBlock()
+}
+
+func TestALargeLedgerIsNotWrittenAgainForAFewSmallBlocks(t *testing.T) {
+	t.Parallel()
+	g, dir := rulestest.SmallGame(t), t.TempDir()
+	payMany(g, 90_000)
+	paidAt := g.Height
+	g.EndBlocksUntil(paidAt + 20*CheckpointEvery)
+	f, saved := storetest.OpenStore(t, g, dir, 1), map[uint64]bool{}
+	for _, b := range g.Blocks {
+		must(t, errors.Join(f.Add(b), f.AwaitSave()))
+		if f.SavedAt() > paidAt {
+			saved[f.SavedAt()] = true
+		}
+	}
+	must(t, f.Close())
+	if len(saved) < 1 || len(saved) > 6 {
+		t.Errorf("a state of %d bytes was saved at the blocks %v", len(g.Checkpoint()), slices.Sorted(maps.Keys(saved)))
+	}
+	f = storetest.OpenStore(t, g, dir, 1)
+	defer f.Close()
+	wantState(t, f, g)
 }
 
 var must = rulestest.Must

@@ -19,8 +19,9 @@ import (
 type StreamHeader struct {
 	Height uint64
 	Ready  bool // the sender has caught up with settlement
-	// Rebuild is 0 unless the block that was asked for is pruned or a hole. A checkpoint at Height then comes
-	// first, the blocks start at Rebuild, from which on the sender has all, and each block is followed by its verdicts.
+	// Rebuild is 0 unless the block that was asked for is pruned or a hole. A checkpoint at Height or later
+	// then comes first. The blocks run from Rebuild, from which on the sender has all, to that checkpoint, and each is
+	// followed by its verdicts.
 	Rebuild uint64
 }
 
@@ -30,11 +31,17 @@ type Source func(ctx context.Context, from uint64, read func(*bufio.Reader) erro
 // withCheckpoint, in the place of a block's number, asks for a stream that starts with a checkpoint.
 const withCheckpoint = math.MaxUint64
 
+const (
+	// encodingTimeout is how long a source may take to encode its checkpoint, which grows with the ledger.
+	encodingTimeout = 30 * time.Second
+	// checkpointPieceBytes is how much of a checkpoint must arrive in the time that a block may take.
+	checkpointPieceBytes = 256 << 10
+)
+
 // WriteStream writes the record from block from on. Even a node that is not ready may do so, because its blocks are
 // final. isReady goes into the header.
 func (s *Store) WriteStream(w io.Writer, from uint64, isReady bool) error {
 	header := StreamHeader{Ready: isReady}
-	var checkpoint func() [][]byte
 	from = max(from, 1)
 	err := s.WithState(func(state *rules.State) error {
 		header.Height = min(state.Height, s.Head().Height) // The state's last block may not be on the disk yet.
@@ -46,7 +53,6 @@ func (s *Store) WriteStream(w io.Writer, from uint64, isReady bool) error {
 				first = hole.Last + 1
 			}
 			from, header.Height, header.Rebuild = first, state.Height, first
-			checkpoint = state.Snapshot()
 		case len(holes) > 0:
 			header.Height, header.Ready = holes[0].First-1, false
 		}
@@ -55,13 +61,32 @@ func (s *Store) WriteStream(w io.Writer, from uint64, isReady bool) error {
 	if err == nil {
 		err = record.WriteChunk(w, record.Encode(&header))
 	}
-	if err == nil && checkpoint != nil {
-		err = record.WriteChunk(w, checkpoint()...)
+	last, hasCheckpoint := header.Height, header.Rebuild > 0
+	if err == nil && hasCheckpoint {
+		last, err = s.writeCheckpoint(w)
 	}
-	for number := from; err == nil && number <= header.Height; number++ {
-		err = s.writeBlock(w, number, checkpoint != nil)
+	for number := from; err == nil && number <= last; number++ {
+		err = s.writeBlock(w, number, hasCheckpoint)
 	}
 	return err
+}
+
+// writeCheckpoint writes the state, and returns its height. It first sends what w holds, so that the reader knows why it waits.
+func (s *Store) writeCheckpoint(w io.Writer) (height uint64, err error) {
+	if buffered, isBuffered := w.(interface{ Flush() error }); isBuffered {
+		if err := buffered.Flush(); err != nil {
+			return 0, err
+		}
+	}
+	var encode func() [][]byte
+	err = s.WithState(func(state *rules.State) error {
+		height, encode = state.Height, state.Snapshot()
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return height, record.WriteChunk(w, encode()...)
 }
 
 func (s *Store) writeBlock(w io.Writer, number uint64, withVerdicts bool) error {
@@ -79,8 +104,8 @@ func (s *Store) writeBlock(w io.Writer, number uint64, withVerdicts bool) error 
 	return record.WriteChunk(w, record.Encode(verdicts))
 }
 
-// Pull adds the blocks that a source has beyond the Store's Head. It gives up when one chunk takes longer than timeout
-// to arrive. After an error other than ErrFatal, another source may be tried.
+// Pull adds the blocks that a source has beyond the Store's Head. It gives up when a block, or a piece of a checkpoint,
+// takes longer than timeout to arrive. After an error other than ErrFatal, another source may be tried.
 //
 // If the Store is Repairing, or the source lacks the next block, Pull takes the source's checkpoint. It first asks the
 // others, and fails if one of them has older blocks.
@@ -163,7 +188,7 @@ func headerOf(ctx context.Context, source Source, from uint64, timeout time.Dura
 // rebuild stores the blocks behind a source's checkpoint, and then takes that checkpoint. The Store keeps its own
 // blocks, with a hole between them and the new ones. After a failure it keeps its state, and the blocks that arrived.
 func (s *Store) rebuild(ctx context.Context, in streamReader, header StreamHeader) error {
-	checkpoint, err := in.chunk()
+	checkpoint, err := in.checkpoint()
 	if err != nil {
 		return err
 	}
@@ -244,6 +269,31 @@ func (in streamReader) chunk() ([]byte, error) {
 	in.timer.Reset(in.timeout)
 	defer in.timer.Stop()
 	return record.ReadChunk(in.reader)
+}
+
+// checkpoint is chunk for a checkpoint, which may be too large for any one timeout.
+func (in streamReader) checkpoint() ([]byte, error) {
+	in.timer.Reset(max(in.timeout, encodingTimeout))
+	defer in.timer.Stop()
+	return record.ReadChunk(&pieceTimer{streamReader: in})
+}
+
+// A pieceTimer restarts a streamReader's timer after each checkpointPieceBytes.
+type pieceTimer struct {
+	streamReader
+	left int // how many bytes the current piece lacks
+}
+
+func (r *pieceTimer) ReadByte() (byte, error) { return r.reader.ReadByte() }
+
+func (r *pieceTimer) Read(p []byte) (int, error) {
+	if r.left <= 0 {
+		r.timer.Reset(r.timeout)
+		r.left = checkpointPieceBytes
+	}
+	n, err := r.reader.Read(p)
+	r.left -= n
+	return n, err
 }
 
 func (in streamReader) decode(into any) error {

@@ -1,5 +1,5 @@
 // Package copies keeps copies of a chain's disk on other nodes, its keepers, and brings them back. A copy consists of
-// the chain's last checkpoint and the blocks that the chain retains. A keeper executes nothing, and reads no more of a
+// one of the chain's last three checkpoints and the blocks that the chain retains. A keeper executes nothing, and reads no more of a
 // checkpoint than the header at its start. Settlement's members are the keepers; see journal/copies.md.
 //
 // # Invariants
@@ -14,6 +14,7 @@
 // Every transfer is fetched by the node that wants the data, on a connection of its own. feed.go is the chain's side of
 // the stream of new blocks, and follow.go the keeper's. repair.go copies older blocks and the checkpoint, either way.
 // mend.go joins the damaged copies of a block. state.go keeps the state of an EVM chain's engine.
+// turns.go says which keeper takes a checkpoint.
 // keeper.go runs a keeper, holding.go says whether its copy is whole, and peers.go completes it while the chain is away.
 package copies
 

@@ -35,6 +35,8 @@ type Manifest struct {
 	Floor      promise.BlockNumber `pb:"3"`   // the chain has pruned the blocks before it, as opposed to lost them
 	Checkpoint promise.BlockNumber `pb:"4"`   // the block of the chain's checkpoint, or 0
 	State      promise.BlockNumber `pb:"650"` // the block of its StateFile, or 0
+	// Serial counts the checkpoints that the chain's node has written since its start. With 0, every keeper takes the checkpoint.
+	Serial uint64 `pb:"6"`
 }
 
 // Progress is what a Feed must know of its chain.
@@ -44,6 +46,7 @@ type Progress struct {
 	Final      blockstore.ID
 	Sealed     promise.BlockNumber
 	Checkpoint promise.BlockNumber // as in Manifest
+	Serial     uint64              // as in Manifest
 	State      promise.BlockNumber // as in Manifest
 	FirstKept  promise.BlockNumber // as in blockstore.FirstKept
 }
@@ -123,7 +126,7 @@ func (s *subscriber) interval() time.Duration {
 func (s *subscriber) sendBatch(p Progress) (hasMore bool, err error) {
 	var manifest Manifest
 	if store := s.feed.store; p.Generation > 0 {
-		manifest = Manifest{p.Final, store.Oldest(), max(store.Floor(), min(p.FirstKept, store.Oldest())), p.Checkpoint, p.State}
+		manifest = Manifest{p.Final, store.Oldest(), max(store.Floor(), min(p.FirstKept, store.Oldest())), p.Checkpoint, p.State, p.Serial}
 		s.seek(p)
 		if hasMore, err = s.sendRecords(p); err != nil {
 			return false, err

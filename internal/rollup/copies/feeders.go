@@ -128,6 +128,7 @@ func (f *feeders) running(now time.Time) []string {
 
 // hear is the keeper's Listener. It does not wait for the disk.
 func (k *Keeper) hear(now time.Time, node string, progress *protocol.NodeProgress) {
+	k.isHeard.Store(true)
 	k.outages.noteMessage(now, node)
 	if progress == nil {
 		return

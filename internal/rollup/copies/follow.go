@@ -23,6 +23,20 @@ type follower struct {
 	// withheld is nil, or a block of this feed that was dropped with all later records, because the cashbook lacked its payouts.
 	withheld *protocol.Header
 	buffer   []byte
+
+	endedAt time.Time     // when the last feed ended
+	backoff time.Duration // how long after that the next is asked for, unless the chain is heard
+}
+
+// followIfDue is follow, unless the chain seems to be away. Each try may cost both nodes a handshake, and a chain that is back
+// asks every member for its status at once.
+func (f *follower) followIfDue(ctx context.Context) error {
+	if !f.isHeard.Swap(false) && time.Since(f.endedAt) < f.backoff {
+		return nil
+	}
+	f.backoff = min(max(2*f.backoff, redialDelay), maxRedialDelay)
+	defer func() { f.endedAt = time.Now() }()
+	return f.follow(ctx)
 }
 
 // follow reads the feed until it breaks off.
@@ -43,6 +57,7 @@ func (f *follower) follow(ctx context.Context) error {
 				break
 			}
 			f.outages.noteItem(time.Now())
+			f.backoff = 0
 			if len(f.buffer) == 0 {
 				err = f.endBatch(in)
 			} else {

@@ -172,7 +172,7 @@ func (h *host) start(ctx context.Context, g *genesis.Genesis, chain string) {
 	k := NewKeeper(Config{
 		Genesis: g, Tuning: &n.Net.Tuning, Chain: chain, Dir: Dir(n.DataDir, chain),
 		Fetch: n.Transport.Fetch, Net: n.Transport, Logger: n.Logger, LoadTurn: h.loadTurn,
-		Final: h.finalOf(g.ChainByName(chain)), Pages: h.pages, Peers: h.peers,
+		Final: h.finalOf(g.ChainByName(chain)), Pages: h.pages, Name: n.Name, Peers: h.peers,
 	})
 	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name:        "keelhaul_copy_whole_block",

@@ -29,6 +29,8 @@ import (
 const (
 	// redialDelay is the pause before a keeper asks for the feed again.
 	redialDelay = 50 * time.Millisecond
+	// maxRedialDelay is what that pause grows to, while feeds bring nothing and no node of the chain is heard.
+	maxRedialDelay = time.Second
 	// upkeepInterval is how often a keeper looks for what it may prune.
 	upkeepInterval = 500 * time.Millisecond
 	// maxSyncDelay is how long a keeper yields to a slow disk. Finality waits for its fsync.
@@ -56,7 +58,8 @@ type Config struct {
 	Final func() (final blockstore.ID, isKnown bool)
 	// Pages is this node's cashbook. Without it, the copy takes everything.
 	Pages *pagestore.Store
-	// Peers returns the other keepers.
+	// Name is this keeper's, and Peers returns the other keepers.
+	Name  string
 	Peers func() []string
 	// LoadTurn, if set, passes one token among a node's keepers. Only its holder reads what its copy held before the
 	// start, because all of them at once would hold up the disk's fsyncs for a second.
@@ -80,6 +83,7 @@ type Keeper struct {
 	isLoaded   atomic.Bool                   // whether the blocks from before the start are indexed
 	isFull     atomic.Bool                   // whether the copy has reached its bound, and takes no more
 	isFed      atomic.Bool                   // whether a feed is open, from a node that has been checked against settlement
+	isHeard    atomic.Bool                   // whether a node of the chain has sent a message since the last dial for a feed
 	holding    holding
 	unbroken   unbrokenBlocks                      // what canRebuild need not look at again; for the goroutine that completes the copy
 	rechecks   struct{ checkpoint, state recheck } // for the same goroutine
@@ -110,7 +114,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	repairer := NewRepairer(k.store, rules, k.fetchFromFeeder, []string{k.Chain})
 	repairer.Check = k.checkBlock
 	workers, ctx := errgroup.WithContext(ctx)
-	workers.Go(func() error { return Repeat(ctx, redialDelay, (&follower{Keeper: k, log: log}).follow) })
+	workers.Go(func() error { return Repeat(ctx, redialDelay, (&follower{Keeper: k, log: log}).followIfDue) })
 	workers.Go(func() error {
 		return Repeat(ctx, upkeepInterval, func(ctx context.Context) error {
 			k.Describe() // Blocks fall due even if nobody asks.
@@ -207,7 +211,7 @@ func (k *Keeper) complete(ctx context.Context, repairer *Repairer, log *disk.Log
 	}
 	k.holding.noteOffer(m.Oldest)
 	var err error
-	if uint64(m.Checkpoint) > k.checkpoint.Load() {
+	if k.wantsCheckpoint(m) {
 		read := func(in *bufio.Reader) error { return k.saveCheckpoint(ctx, in, log) }
 		if err = k.checkCheckpoint(m.Checkpoint); err == nil {
 			err = k.fetchFromFeeder(ctx, k.Chain, protocol.ChainCheckpoint, nil, read)
@@ -335,7 +339,10 @@ func (k *Keeper) ServeOldBlocks(argument []byte, w io.Writer) error {
 }
 
 // ServeCheckpoint serves the transfer protocol.ChainCheckpoint.
-func (k *Keeper) ServeCheckpoint(_ []byte, w io.Writer) error {
+func (k *Keeper) ServeCheckpoint(argument []byte, w io.Writer) error {
+	if string(argument) == headOnly {
+		return rlp.Encode(w, &checkpointHead{Final: protocol.Header{Number: promise.BlockNumber(k.checkpoint.Load())}})
+	}
 	err := ServeCheckpoint(k.checkpointPath(), w)
 	if IsLost(err) {
 		k.checkpoint.Store(0)

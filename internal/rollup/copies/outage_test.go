@@ -137,3 +137,36 @@ func TestAFeedOutlastsASuddenRiseInLatency(t *testing.T) {
 		}
 	})
 }
+
+func TestAChainThatIsAwayIsDialledSeldomAndAtOnceWhenItIsHeard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSource(t)
+		s.reported.Store(new(protocol.Copied))
+		c := s.keeperConfig()
+		var dials atomic.Int32
+		var isBack atomic.Bool
+		c.Fetch = func(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error {
+			if dials.Add(1); !isBack.Load() {
+				return io.ErrClosedPipe
+			}
+			return s.fetch(ctx, from, name, argument, read)
+		}
+		k, stop := runKeeper(t, c)
+		defer stop()
+		time.Sleep(time.Minute)
+		if dials.Load() > 70 {
+			t.Errorf("the keeper has dialled %d times in a minute", dials.Load())
+		}
+		for before := dials.Load(); dials.Load() == before; {
+			time.Sleep(time.Millisecond)
+		}
+
+		sealed := s.seal().Number
+		s.feed.Publish(Progress{Generation: 1, Sealed: sealed})
+		isBack.Store(true)
+		k.hear(time.Now(), c.Chain, nil)
+		if time.Sleep(2 * redialDelay); s.reported.Load().Last != sealed {
+			t.Error("the chain is back, but its block is not copied")
+		}
+	})
+}
