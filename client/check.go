@@ -117,14 +117,9 @@ func (n *Network) errSealsTooLate() error {
 
 // verifyListed verifies that a listed key signed the receipt, which a new receipt needs.
 func (n *Network) verifyListed(r *promise.Receipt) error {
-	signed := signedBatch{n.Domain, r.Batch, r.Signature}
-	signer, isKnown := recentSigners.Get(signed)
-	if !isKnown {
-		var err error
-		if signer, err = n.Domain.Signer(r.Batch, r.Signature); err != nil {
-			return err
-		}
-		recentSigners.Add(signed, signer)
+	signer, err := signedBatch{n.Domain, r.Batch, r.Signature}.signer()
+	if err != nil {
+		return err
 	}
 	if !slices.Contains(n.Signers, signer) {
 		return r.Verify(n.Domain, n.Signers) // That names the flaw.
@@ -138,8 +133,19 @@ type signedBatch struct {
 	signature promise.Signature
 }
 
-// recentSigners saves a recovery for each further receipt of a batch.
-var recentSigners = lru.NewCache[signedBatch, common.Address](64)
+// recentSigners saves a recovery for each further receipt of a batch. It has room for what several streams have read ahead.
+var recentSigners = lru.NewCache[signedBatch, common.Address](8 * readAhead)
+
+func (s signedBatch) signer() (signer common.Address, err error) {
+	signer, isKnown := recentSigners.Get(s)
+	if isKnown {
+		return signer, nil
+	}
+	if signer, err = s.domain.Signer(s.batch, s.signature); err == nil {
+		recentSigners.Add(s, signer)
+	}
+	return signer, err
+}
 
 // registeredFor returns those retired keys that are registered for a receipt's deadline.
 func registeredFor(r *promise.Receipt, keys []RetiredSigner) (signers []common.Address) {

@@ -125,25 +125,24 @@ func (s *sequencedStream) subscribe(ctx context.Context, gateway string, age tim
 		AgeMs    hexutil.Uint64 `json:"ageMs,omitzero"`
 		Progress bool           `json:"progress"`
 	}{hexutil.Uint64(s.ChainID), hexutil.Uint64(s.From), hexutil.Uint64(age.Milliseconds()), true}
-	take := func(result *fastjson.Value) error { return s.take(ctx, result) }
-	return publicError(rpcclient.Subscribe(ctx, gateway, attemptTimeout, take, "keelhaul_subscribe", "sequenced", options))
+	subscribe := func(ctx context.Context, parse func(*fastjson.Value) error) error {
+		return rpcclient.Subscribe(ctx, gateway, attemptTimeout, parse, "keelhaul_subscribe", "sequenced", options)
+	}
+	take := func(result sequencedResult) error { return s.take(ctx, result) }
+	return publicError(takeAhead(ctx, s.client.Network().Domain, subscribe, take))
 }
 
 // take handles a receipt, or a report of the stream's position.
-func (s *sequencedStream) take(ctx context.Context, result *fastjson.Value) error {
+func (s *sequencedStream) take(ctx context.Context, result sequencedResult) error {
 	if s.hasMissedStart() {
 		return errLateStart
 	}
 	s.isCounted = false
-	if text := result.GetStringBytes("next"); text != nil {
-		next, err := hexutil.DecodeUint64(string(text))
-		if err != nil {
-			return err
-		}
-		return cmp.Or(s.skipTo(promise.Sequence(next)), s.client.checkNotReplaced(ctx))
+	r := result.receipt
+	if r == nil {
+		return cmp.Or(s.skipTo(result.next), s.client.checkNotReplaced(ctx))
 	}
-	r, err := s.client.readSigned(ctx, result)
-	if err != nil {
+	if err := s.client.checkSigned(ctx, r); err != nil {
 		return err
 	}
 	if err := s.skipTo(r.Promise.Sequence); err != nil {
@@ -166,11 +165,19 @@ func (s *sequencedStream) skipTo(next promise.Sequence) error {
 	return nil
 }
 
-// readSigned reads a receipt, and verifies that the operator has signed it, whoever asked for it and whenever.
+// readSigned reads a receipt, and calls checkSigned.
 func (c *Client) readSigned(ctx context.Context, v *fastjson.Value) (*promise.Receipt, error) {
 	r := new(promise.Receipt)
-	if err := cmp.Or(r.FromJSON(v), c.refreshNetworkIfStale(ctx)); err != nil {
+	if err := r.FromJSON(v); err != nil {
 		return nil, err
 	}
-	return r, c.receiptChecker(ctx)(r, func(n *Network) error { return n.verifySigner(r) })
+	return r, c.checkSigned(ctx, r)
+}
+
+// checkSigned verifies that the operator has signed a receipt, whoever asked for it and whenever.
+func (c *Client) checkSigned(ctx context.Context, r *promise.Receipt) error {
+	if err := c.refreshNetworkIfStale(ctx); err != nil {
+		return err
+	}
+	return c.receiptChecker(ctx)(r, func(n *Network) error { return n.verifySigner(r) })
 }
