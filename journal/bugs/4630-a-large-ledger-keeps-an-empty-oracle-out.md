@@ -7,6 +7,6 @@
   which is 2.5 s by default. A checkpoint grows with every payment. Once it took longer, each try failed, and cost the member another encoding. An empty member,
   `keelhaul follow` and a backup read the same stream.
 - **Fix:** The member sends the header first, and a gateway passes it on at once. A reader that is told of a checkpoint waits 30 s for its start, and then gives each 256 KiB the time of a block.
+  Between members, empty chunks keep the transfer open meanwhile.
 - **Cost:** A member that dies silently just after its header holds its reader up for 30 s. The checkpoint may be of a later block than the header names, which release 6 accepts.
-  Between members, a transfer still ends after 5 s of silence, so a member must encode its ledger in that time.
-- **Test:** `TestAnEmptyDiskTakesACheckpointThatOutlastsTheTimeoutOfABlock`
+- **Test:** `TestAnEmptyDiskTakesACheckpointThatOutlastsTheTimeoutOfABlock` and `TestATransferThatWritesNoBytesOutlastsTheIdleTimeout`

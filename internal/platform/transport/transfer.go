@@ -69,7 +69,7 @@ func (t *Transport) serveTransfer(conn *stripedConn, peer config.Node, h hello) 
 	out := &chunkWriter{conn: idleTimeoutConn{conn, t, peer.Role}}
 	err := errors.New(notOffered)
 	if transfer != nil {
-		buffered := &promptWriter{bufio.NewWriterSize(out, writeBytes), time.Now()}
+		buffered := &promptWriter{bufio.NewWriterSize(out, writeBytes), out, time.Now()}
 		err = transfer(peer, h.Argument, buffered)
 		if err == nil {
 			err = buffered.Flush()
@@ -81,16 +81,22 @@ func (t *Transport) serveTransfer(conn *stripedConn, peer config.Node, h hello) 
 	return out.chunk(chunkEnd, nil)
 }
 
-// A promptWriter buffers a transfer, but not for so long that the reader takes a slow Transfer for a dead one.
+// A promptWriter buffers a transfer, but not for so long that the reader takes a slow Transfer for a dead one. A Transfer
+// that has nothing to send yet shows that it lives by writing no bytes.
 type promptWriter struct {
 	*bufio.Writer
+	chunks    *chunkWriter
 	flushedAt time.Time
 }
 
 func (w *promptWriter) Write(p []byte) (int, error) {
 	n, err := w.Writer.Write(p)
 	if err == nil && time.Since(w.flushedAt) > transferIdleTimeout/5 {
-		err = w.Flush()
+		if w.Buffered() == 0 {
+			err = w.chunks.chunk(chunkData, nil)
+		} else {
+			err = w.Flush()
+		}
 		w.flushedAt = time.Now()
 	}
 	return n, err

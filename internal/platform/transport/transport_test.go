@@ -9,6 +9,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -193,6 +194,36 @@ func TestASlowTransferSendsWhatItHasBeforeTheReaderGivesUp(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestATransferThatWritesNoBytesOutlastsTheIdleTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, out := net.Pipe()
+		defer in.Close()
+		go func() {
+			chunks := &chunkWriter{conn: out}
+			w := &promptWriter{bufio.NewWriter(chunks), chunks, time.Now()}
+			for range 30 {
+				time.Sleep(time.Second)
+				_, _ = w.Write(nil)
+			}
+			_ = chunks.chunk(chunkEnd, nil)
+		}()
+		envelopes := newEnvelopeReader(idlePipe{in})
+		if data, err := io.ReadAll(&chunkReader{envelopes: envelopes}); err != nil || len(data) > 0 {
+			t.Errorf("the reader got %x, and the error %v", data, err)
+			in.Close()
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+// An idlePipe fails a Read as an idleTimeoutConn does.
+type idlePipe struct{ net.Conn }
+
+func (c idlePipe) Read(p []byte) (int, error) {
+	_ = c.SetReadDeadline(time.Now().Add(transferIdleTimeout))
+	return c.Conn.Read(p)
 }
 
 func FuzzEnvelopes(f *testing.F) {

@@ -78,15 +78,30 @@ func (s *Store) writeCheckpoint(w io.Writer) (height uint64, err error) {
 			return 0, err
 		}
 	}
-	var encode func() [][]byte
-	err = s.WithState(func(state *rules.State) error {
-		height, encode = state.Height, state.Snapshot()
-		return nil
-	})
-	if err != nil {
-		return 0, err
+	var checkpoint [][]byte
+	encoded := make(chan error)
+	go func() {
+		var encode func() [][]byte
+		err := s.WithState(func(state *rules.State) error {
+			height, encode = state.Height, state.Snapshot()
+			return nil
+		})
+		if err == nil {
+			checkpoint = encode()
+		}
+		encoded <- err
+	}()
+	for {
+		select {
+		case <-time.After(time.Second):
+			_, _ = w.Write(nil) // This keeps a transfer between members open. The next write meets any error again.
+		case err := <-encoded:
+			if err != nil {
+				return 0, err
+			}
+			return height, record.WriteChunk(w, checkpoint...)
+		}
 	}
-	return height, record.WriteChunk(w, encode()...)
 }
 
 func (s *Store) writeBlock(w io.Writer, number uint64, withVerdicts bool) error {
