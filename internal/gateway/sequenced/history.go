@@ -31,12 +31,19 @@ type history struct {
 	mu    sync.Mutex
 	pages []page // oldest first
 	bytes int
+	// aheadFrom is where the last page begins that was fetched ahead of its readers. aheadDone is nil once that fetch has ended,
+	// and is closed then. There is one at a time, so that it leaves a permit to readers who wait.
+	aheadFrom promise.Sequence
+	aheadDone chan struct{}
 }
 
 type page struct {
 	batches []protocol.SequencedBatch
 	bytes   int
 }
+
+func (p *page) first() promise.Sequence { return p.batches[0].Batch.FirstSequence }
+func (p *page) end() promise.Sequence   { return end(&p.batches[len(p.batches)-1]) }
 
 // from returns some consecutive batches, of which the first holds a promise, or nil.
 func (h *history) from(sequence promise.Sequence) []protocol.SequencedBatch {
@@ -64,25 +71,68 @@ func (h *history) add(p page) {
 	}
 }
 
+// fetchAhead starts to fetch the next page for a reader that is well into one, since a sequencer takes about as long to sign a
+// page as a reader to take it. The window begins at first.
+func (f *Feed) fetchAhead(position, first promise.Sequence) {
+	h := &f.history
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	i := slices.IndexFunc(h.pages, func(p page) bool { return p.first()+pagePromises/16 <= position && position < p.end() })
+	if i < 0 || h.aheadDone != nil {
+		return
+	}
+	from := h.pages[i].end()
+	isKept := slices.ContainsFunc(h.pages, func(p page) bool { return p.first() <= from && from < p.end() })
+	if isKept || from >= first || from == h.aheadFrom {
+		return
+	}
+	done := make(chan struct{})
+	h.aheadFrom, h.aheadDone = from, done
+	go func() {
+		_ = f.fetchIfLacking(context.Background(), from, first) // The reader tries again, and learns of any error.
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.aheadDone = nil
+		close(done)
+	}()
+}
+
+// awaitAhead waits for the page that begins with a promise, if that is being fetched ahead.
+func (h *history) awaitAhead(ctx context.Context, from promise.Sequence) {
+	h.mu.Lock()
+	done, isComing := h.aheadDone, h.aheadDone != nil && h.aheadFrom == from
+	h.mu.Unlock()
+	if isComing {
+		await(ctx, done)
+	}
+}
+
 // past returns some consecutive events, from one on that is before the window, which begins at first.
 func (f *Feed) past(ctx context.Context, from, first promise.Sequence) ([]event, error) {
+	f.history.awaitAhead(ctx, from)
 	batches := f.history.from(from)
 	if batches == nil {
-		err := f.history.fetches.Do(ctx, func() error {
-			if f.history.from(from) != nil {
-				return nil
-			}
-			return f.fetchPage(ctx, protocol.WantSequenced{From: from, End: min(from+pagePromises, first)})
-		})
+		err := f.fetchIfLacking(ctx, from, first)
 		if batches = f.history.from(from); batches == nil {
 			return nil, err
 		}
 	}
+	f.fetchAhead(from, first)
 	events, err := encode(batches)
 	if err != nil {
 		return nil, err
 	}
 	return events[from-batches[0].Batch.FirstSequence:], nil
+}
+
+// fetchIfLacking waits for a permit, and then fetches the page that begins with a promise, unless that has come meanwhile.
+func (f *Feed) fetchIfLacking(ctx context.Context, from, first promise.Sequence) error {
+	return f.history.fetches.Do(ctx, func() error {
+		if f.history.from(from) != nil {
+			return nil
+		}
+		return f.fetchPage(ctx, protocol.WantSequenced{From: from, End: min(from+pagePromises, first)})
+	})
 }
 
 func (f *Feed) fetchPage(ctx context.Context, want protocol.WantSequenced) error {

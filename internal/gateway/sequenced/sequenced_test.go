@@ -230,6 +230,26 @@ func TestASlowReaderIsDroppedAndOneThatABurstOvertakesIsNot(t *testing.T) {
 	})
 }
 
+func TestAReaderThatIsBehindWaitsOnlyForItsFirstPage(t *testing.T) {
+	play(t, func(t *testing.T, s *sequencers) {
+		const promises = 2*pagePromises + 2
+		s.promise(promises)
+		r := s.subscribe(t, `{"from":"0x1"}`)
+		var waited time.Duration
+		for r.next <= promises {
+			began := time.Now()
+			if _, err := r.Next(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			waited += time.Since(began)
+			time.Sleep(time.Millisecond)
+		}
+		if s.with(func() {}); waited > 0 || len(s.asked) > 3 {
+			t.Errorf("the reader has waited for %v, and there were %d transfers", waited, len(s.asked))
+		}
+	})
+}
+
 func TestAFilteredReaderLearnsHowFarItHasCome(t *testing.T) {
 	play(t, func(t *testing.T, s *sequencers) {
 		r := s.subscribe(t, `{"chainId":"0x7","progress":true}`)
