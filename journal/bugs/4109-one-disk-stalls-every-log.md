@@ -6,5 +6,5 @@
 - **No test:** It needs that load, and a disk whose sustained rate it exceeds.
 - **Found by:** an independent check
 - **How it showed:** The audit failed on that gap. No promise broke.
-- **Cause:** A transaction is written ten times, three of them to the anchors.
-- **Fix:** None was tried. An anchor that follows the log would save a fifth of the bytes.
+- **Cause:** A transaction is written ten times, three of them to the anchors. The number of chains [makes no difference](../fewer-bytes.md#the-problem).
+- **Fix:** None. Turns at checkpoints have saved under 2% of the bytes. An anchor that follows the log would save a fifth of the bytes.
