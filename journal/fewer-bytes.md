@@ -47,7 +47,7 @@ A statement has about 115 bytes, and is written eleven times. Its request's ID f
 
 | | MB/s | why not |
 | --- | --- | --- |
-| Statements are packed so in the members' log: [a patch](packed-statements.patch) | PACKED | That log reuses its files after half a minute, so these are hardly new bytes. Packing took 1.5 µs a statement and unpacking 0.6 to 0.9, on a busy machine. A start unpacks up to 400,000 (G22). |
+| Statements are packed so in the members' log: [a patch](packed-statements.patch) | −5.1, in one run | That log reuses its files after half a minute, so these are hardly new bytes. Packing took 1.5 µs a statement and unpacking 0.6 to 0.9, on a busy machine. A start unpacks up to 400,000 (G22). |
 | The same in the sequencers' statements | −5, computed | A restart reads a minute of them, which is 2.4 million. |
 | The same in the record | −7, computed | Nodes repair and mend each other's stored bytes, so all would have to change at one block. Each read of an old block would hash all its statements. |
 | The record refers to the members' log | −19, computed | [One bad sector then harms both](holes.md#what-dropping-the-hard-links-costs). |
