@@ -1098,7 +1098,7 @@ The command removes the last three from a bug that is no longer open.
 | 3304 | [A look-up goes back to an older promise once the renewed leg has landed](3304-a-look-up-goes-back-to-an-older-promise.md) | fixed |
 | 3305 | [A chain that has rebuilt after a split calls two old blocks lost](3305-a-rebuilt-chain-calls-old-blocks-lost.md) | open |
 | 3340 | [A follower that is short of cores makes a failover take seconds](3340-a-starved-follower-makes-a-failover-slow.md) | open |
-| 3341 | [A subscriber to `sequenced` got only about 25,000 promises a second](3341-a-subscriber-to-sequenced-falls-behind.md) | open |
+| 3341 | [A subscriber to `sequenced` got only about 25,000 promises a second](3341-a-subscriber-to-sequenced-falls-behind.md) | partly fixed |
 | 3360 | [In a slow moment, clients go back to a gateway that is still distant](3360-clients-go-back-to-a-distant-gateway.md) | fixed |
 | 3361 | [A flood at one gateway makes a long queue for a busy other](3361-a-flood-at-one-gateway-makes-a-queue-for-all.md) | fixed |
 | 3362 | [A gateway that starts in a flood keeps the leader's queue long](3362-a-gateway-that-starts-in-a-flood-keeps-its-queue.md) | fixed |
@@ -1262,7 +1262,7 @@ The command removes the last three from a bug that is no longer open.
 | 4301 | [A rollup's block that is damaged in every copy is gone, although its bytes survive](4301-a-rollups-damaged-block-is-not-mended.md) | fixed |
 | 4302 | [Where settlement's blocks are quick, a proof that takes eight of them never counts](4302-a-slow-proof-never-counts.md) | fixed |
 | 4303 | [A chain with a surety gets no promise in outages through which other chains serve](4303-a-surety-closes-its-chain-in-an-outage.md) | open |
-| 4304 | [On a starved host, settlement's nodes do not catch up in the test of wiped nodes](4304-settlement-falls-behind-on-a-starved-host.md) | open |
+| 4304 | [On a starved host, settlement's nodes do not catch up in the test of wiped nodes](4304-settlement-falls-behind-on-a-starved-host.md) | fixed |
 | 4305 | [A scrape of a sequencer's metrics before its first tick panics](4305-a-scrape-before-the-first-tick-panics.md) | fixed |
 | 4306 | [A panic on the event loop's own goroutine hangs the node, and is never printed](4306-a-panic-hangs-the-node.md) | fixed |
 | 4307 | [The test of a rollup's life counts on a leg landing within a change's notice](4307-a-test-counts-on-a-leg-within-the-notice.md) | fixed |
@@ -1289,5 +1289,7 @@ The command removes the last three from a bug that is no longer open.
 | 4612 | [A recovery that undoes a chain's only surety lifts the cap on its withdrawals](4612-an-undone-surety-lifts-the-cap.md) | fixed |
 | 4613 | [`remove-chain` cannot move the balances of an EVM chain with many accounts](4613-remove-chain-reads-a-pruned-state.md) | fixed |
 | 4614 | [A follower passes an override on, although its leader has come back](4614-a-follower-passes-an-override-on.md) | fixed |
+| 4630 | [With a large ledger, an empty oracle never catches up](4630-a-large-ledger-keeps-an-empty-oracle-out.md) | fixed |
+| 4631 | [Every member and oracle writes the whole ledger every 15 s](4631-a-large-ledger-is-written-every-15-s.md) | fixed |
 
 <!-- end of generated -->
