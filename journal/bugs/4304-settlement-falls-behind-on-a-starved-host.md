@@ -12,5 +12,5 @@
 - **Wrong guesses:** Bug 4302, and too many statements. We then removed only the last two costs, and the test failed as before, after 225 s.
 - **Fix:** Those of 4630 and 4631. After feeds that bring nothing, a member waits for up to a second, unless it hears the chain. A file's buffer is no larger than the file.
 - **Cost:** A chain that is back, but whose messages do not reach a member, feeds that member up to a second later.
-- **Test:** That test is unchanged, and is back among the other unit tests. On a third of a core it passed twice, in 142 and 235 s.
+- **Test:** That test is unchanged, and is back among the other unit tests. On a third of a core it passed four times, in 92 to 235 s, and once on two cores beside four busy loops.
   Also `TestAChainThatIsAwayIsDialledSeldomAndAtOnceWhenItIsHeard`.

@@ -123,7 +123,9 @@ func (r *copiesRig) startKeepers(names ...string) {
 			Genesis: r.Genesis, Tuning: &r.tuning, Chain: r.State.Rules().Name, Dir: r.copyDirs[name],
 			Fetch: r.fetch, Net: reporter{r, name}, Logger: slog.New(slog.DiscardHandler),
 			Final: func() (blockstore.ID, bool) { return blockstore.ID{}, false },
-			Name:  name, Peers: func() []string { return slices.DeleteFunc(slices.Clone(Members), func(m string) bool { return m == name }) },
+			Name:  name, Peers: func() []string {
+				return slices.DeleteFunc(slices.Clone(Members), func(m string) bool { return m == name })
+			},
 		})
 		ctx, cancel := context.WithCancel(context.Background())
 		ended := make(chan error)
