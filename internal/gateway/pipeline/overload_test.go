@@ -3,6 +3,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder/forwardertest"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A loadModel runs the queues, backlogs and Forwarders of some gateways, in front of a leader that works off their
@@ -31,6 +33,10 @@ type loadModel struct {
 	epoch uint64
 	// isOutbid says that the leader claims to be about to make way.
 	isOutbid bool
+	// beatEvery is the number of milliseconds between heartbeats. elections counts the changes of the leader.
+	beatEvery, elections int64
+	// weather, if set, may change the leader before each step.
+	weather func()
 
 	now time.Time
 	// queued waits for the leader, which has spent worked units on the first. answers are on their way back.
@@ -46,6 +52,18 @@ type modelGateway struct {
 	model   *loadModel
 	waiting waitingRequests
 	backlog backlog
+	// link is the round trip that this gateway has beyond the model's distance. inbox has the messages on their way to it.
+	link  time.Duration
+	inbox []modelMessage
+	// cores, if set, is how many units the gateway can check in a millisecond.
+	cores int
+	// isDeaf says that the leader's messages are lost.
+	isDeaf bool
+}
+
+type modelMessage struct {
+	message any
+	due     time.Time
 }
 
 type modelFrame struct {
@@ -94,17 +112,22 @@ const servedEachMs = 30
 const newRequest = 0
 
 func newLoadModel(t *testing.T, gateways int) *loadModel {
-	m := &loadModel{t: t, capacity: servedEachMs, distance: 4 * time.Millisecond, epoch: 1, now: time.Unix(1e9, 0)}
-	for i := range gateways {
-		g := &modelGateway{model: m}
-		g.Forwarder = forwarder.New[*modelCall](g, uint64(i))
-		m.gateways = append(m.gateways, g)
+	m := &loadModel{t: t, capacity: servedEachMs, distance: 4 * time.Millisecond, epoch: 1, beatEvery: 1, now: time.Unix(1e9, 0)}
+	for range gateways {
+		m.addGateway()
 	}
 	return m
 }
 
+func (m *loadModel) addGateway() *modelGateway {
+	g := &modelGateway{model: m}
+	g.Forwarder = forwarder.New[*modelCall](g, uint64(len(m.gateways)))
+	m.gateways = append(m.gateways, g)
+	return g
+}
+
 func (g *modelGateway) Send(_ string, message any) {
-	if submit, ok := message.(*protocol.Submit); ok {
+	if submit, ok := message.(*protocol.Submit); ok && submit.Epoch == promise.Epoch(1+g.model.elections) {
 		frame := modelFrame{from: g, submit: submit}
 		for in := (wire.Reader{Rest: submit.Requests}); in.More(); {
 			size := len(in.Bytes())
@@ -157,7 +180,9 @@ func (m *loadModel) run(duration time.Duration, crowds ...*crowd) (utilization f
 				}
 			}
 		}
-		m.now = m.now.Add(time.Millisecond)
+		if m.now = m.now.Add(time.Millisecond); m.weather != nil {
+			m.weather()
+		}
 		m.lead()
 		for _, g := range m.gateways {
 			g.step(m.now)
@@ -200,7 +225,19 @@ func (m *loadModel) lead() {
 	}
 	for ; len(m.answers) > 0 && !m.now.Before(m.answers[0].due); m.answers = m.answers[1:] {
 		m.decided += m.answers[0].bytes
-		m.answers[0].from.Receive(m.now, "a", forwardertest.Answer(m.answers[0].submit))
+		m.answers[0].from.post(forwardertest.Answer(m.answers[0].submit))
+	}
+	if m.now.UnixMilli()%m.beatEvery == 0 {
+		for _, g := range m.gateways {
+			g.post(m.heartbeat(g))
+		}
+	}
+}
+
+// post sends the gateway a message of the leader.
+func (g *modelGateway) post(message any) {
+	if !g.isDeaf {
+		g.inbox = append(g.inbox, modelMessage{message, g.model.now.Add(g.link)})
 	}
 }
 
@@ -209,7 +246,8 @@ func (m *loadModel) heartbeat(to *modelGateway) any {
 	if m.epoch == 0 {
 		return new(protocol.Disconnected)
 	}
-	heartbeat := forwardertest.LeaderHeartbeat(1)
+	heartbeat := forwardertest.LeaderHeartbeat(promise.Epoch(1 + m.elections))
+	heartbeat.Counter = uint64(m.now.UnixMilli() / m.beatEvery)
 	heartbeat.DecidedBytes, heartbeat.Gateways = uint64(m.decided), uint64(len(m.gateways))
 	for _, frames := range [][]modelFrame{m.answers, m.queued} {
 		for _, frame := range frames {
@@ -223,13 +261,15 @@ func (m *loadModel) heartbeat(to *modelGateway) any {
 }
 
 func (g *modelGateway) step(now time.Time) {
-	g.Receive(now, "a", g.model.heartbeat(g))
+	for ; len(g.inbox) > 0 && !now.Before(g.inbox[0].due); g.inbox = g.inbox[1:] {
+		g.Receive(now, "a", g.inbox[0].message)
+	}
 	if g.model.isOutbid {
 		g.waiting.standing.excuse(now)
 	}
 	g.Tick(now)
 	if room := g.Room(now); g.waiting.hasWork(now, room) {
-		overdue, batch := g.waiting.take(now, room, maxFresh)
+		overdue, batch := g.waiting.take(now, room, cmp.Or(g.cores, maxFresh))
 		for _, p := range overdue {
 			g.end(now, p.Ctx.(*modelCall), refusal.Overloaded)
 		}

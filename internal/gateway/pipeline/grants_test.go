@@ -1,0 +1,241 @@
+//go:build !race
+
+package pipeline
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+// A machine says how the leader of a model behaves. Its mean capacity is machineCapacity.
+type machine struct {
+	distance time.Duration
+	// The leader stands still for up to stall, and its answers are late by up to jitter. Each takes about a tenth of the time.
+	stall, jitter time.Duration
+}
+
+const machineCapacity = 60
+
+var machines = map[string]machine{
+	"near":    {distance: 4 * ms},
+	"far":     {distance: 80 * ms},
+	"farther": {distance: 160 * ms},
+	"uneven":  {distance: 15 * ms, stall: 40 * ms, jitter: 100 * ms},
+}
+
+// onEachMachine runs a test on models with three gateways, and with heartbeats as seldom as a sequencer's.
+func onEachMachine(t *testing.T, test func(t *testing.T, m *loadModel, on machine)) {
+	t.Parallel()
+	for name, on := range machines {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newLoadModel(t, 3)
+			m.beatEvery = 25
+			on.lead(m)
+			test(t, m, on)
+		})
+	}
+}
+
+// lead makes the machine the model's leader.
+func (on machine) lead(m *loadModel) {
+	random := rand.New(rand.NewPCG(1, uint64(m.elections)))
+	var stalledUntil, lateUntil time.Time
+	draw := func(until *time.Time, longest time.Duration) {
+		if longest > 0 && !m.now.Before(*until) && random.Int64N(5*longest.Milliseconds()) == 0 {
+			*until = m.now.Add(time.Duration(random.Int64N(int64(longest))))
+		}
+	}
+	m.weather = func() {
+		draw(&stalledUntil, on.stall)
+		draw(&lateUntil, on.jitter)
+		m.capacity, m.distance = machineCapacity, on.distance+max(lateUntil.Sub(m.now), 0)
+		if m.now.Before(stalledUntil) {
+			m.capacity = 0
+		} else if on.stall > 0 {
+			m.capacity += machineCapacity / 10
+		}
+	}
+}
+
+// elect loses the leader for that long, and lets the machine lead anew.
+func (m *loadModel) elect(on machine, gap time.Duration, crowds ...*crowd) {
+	m.epoch = 0
+	m.run(gap, crowds...)
+	m.epoch, m.queued = 1, nil
+	m.elections++
+	on.lead(m)
+}
+
+// percent returns a crowd that offers that much of a machine's capacity.
+func (m *loadModel) percent(load int) *crowd { return m.crowd(machineCapacity*load/10, 1, 10, 1) }
+
+// at gives a crowd new connections, all to one gateway.
+func (c *crowd) at(g *modelGateway) *crowd {
+	for i, from := range c.callers {
+		c.callers[i] = &caller{crowd: from.crowd, gateway: g, share: from.share, addressLoad: from.addressLoad}
+	}
+	return c
+}
+
+// wantEvenFlood plays a flood for some seconds, each of which must serve nine tenths of a machine's capacity.
+func (m *loadModel) wantEvenFlood(when string, seconds int, on machine, light, flood *crowd) {
+	m.t.Helper()
+	for second := range seconds {
+		m.run(time.Second, light, flood)
+		when := fmt.Sprintf("in second %d %s", second, when)
+		if served := light.served + flood.served; served < 900*machineCapacity || flood.longestWait > 1500*ms || flood.failedLate > 0 {
+			m.t.Errorf("%s, %d are served within %v, and %d refused late", when, served, flood.longestWait, flood.failedLate)
+		}
+		if second >= 2 {
+			m.wantServed(when, light, 60*ms+on.distance*7/4+2*(on.stall+on.jitter))
+		}
+	}
+}
+
+// TestAFloodIsServedEvenlyAlsoAcrossAFailover shows bugs 3363 and 4104.
+// Guarantees: G16.
+func TestAFloodIsServedEvenlyAlsoAcrossAFailover(t *testing.T) {
+	for _, load := range []int{150, 300} {
+		t.Run(fmt.Sprint(load), func(t *testing.T) {
+			onEachMachine(t, func(_ *testing.T, m *loadModel, on machine) {
+				light, usual, flood := m.crowd(3, 1, 50, 1), m.percent(50), m.percent(load)
+				m.run(2*time.Second, light, usual)
+				m.run(time.Second, light, flood)
+				m.wantEvenFlood("of the flood", 10, on, light, flood)
+				m.elect(on, 150*ms, light, flood)
+				m.run(on.distance+25*ms, light, flood)
+				m.wantEvenFlood("after a failover", 5, on, light, flood)
+				m.run(2*time.Second, light, usual)
+				m.run(time.Second, light, usual)
+				m.wantServed("2 s after the flood", usual, 10*ms+on.distance*9/8+2*(on.stall+on.jitter))
+			})
+		})
+	}
+}
+
+// TestNothingIsRefusedBelowTheCapacity shows bugs 2921 and 4103.
+// Guarantees: G16.
+func TestNothingIsRefusedBelowTheCapacity(t *testing.T) {
+	for name, trouble := range map[string]func(m *loadModel, on machine, usual *crowd){
+		"a failover":  func(m *loadModel, on machine, usual *crowd) { m.elect(on, time.Second, usual) },
+		"a hand-over": func(m *loadModel, on machine, usual *crowd) { m.elect(on, 10*ms, usual) },
+		"a successor that is farther away": func(m *loadModel, on machine, usual *crowd) {
+			on.distance += 100 * ms
+			m.elect(on, 300*ms, usual)
+		},
+		"a stall": func(m *loadModel, on machine, usual *crowd) {
+			m.weather, m.capacity = nil, 0
+			m.run(700*ms, usual)
+			on.lead(m)
+		},
+		"a one-way cut of one gateway": func(m *loadModel, _ machine, usual *crowd) {
+			m.gateways[0].isDeaf = true
+			m.run(1500*ms, usual)
+			m.gateways[0].isDeaf = false
+		},
+		"a one-way cut of the leader": func(m *loadModel, on machine, usual *crowd) {
+			for _, g := range m.gateways {
+				g.isDeaf = true
+			}
+			m.run(500*ms, usual)
+			for _, g := range m.gateways {
+				g.isDeaf = false
+			}
+			on.distance += 40 * ms
+			m.elect(on, 10*ms, usual)
+		},
+		"a distant gateway":     func(m *loadModel, _ machine, _ *crowd) { m.gateways[0].link = 120 * ms },
+		"all move to a gateway": func(m *loadModel, _ machine, usual *crowd) { usual.at(m.gateways[0]) },
+		"a gateway comes and goes": func(m *loadModel, _ machine, usual *crowd) {
+			moved := usual.callers[:len(usual.callers)/2]
+			for range 3 {
+				added := m.addGateway()
+				(&crowd{callers: moved}).at(added)
+				m.run(time.Second, usual)
+				m.wantServed("at a new gateway", usual, time.Second)
+				(&crowd{callers: moved}).at(m.gateways[1])
+				m.run(time.Second, usual)
+				m.wantServed("when a gateway was left", usual, time.Second)
+				m.gateways = m.gateways[:3]
+			}
+		},
+		"bursts": func(m *loadModel, _ machine, usual *crowd) {
+			burst := m.percent(4 * 70)
+			for range 4 {
+				m.run(100*ms, usual, burst)
+				m.wantServed("in a burst", burst, time.Second)
+				m.run(2900*ms, usual)
+				m.wantServed("after a burst", usual, time.Second)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onEachMachine(t, func(_ *testing.T, m *loadModel, on machine) {
+				usual := m.percent(70)
+				m.run(2*time.Second, usual)
+				m.wantServed("at first", usual, time.Second)
+				trouble(m, on, usual)
+				m.wantServed("in the trouble", usual, time.Second)
+				m.run(6*time.Second, usual)
+				m.wantServed("afterwards", usual, 2500*ms)
+				m.run(time.Second, usual)
+				m.wantServed("in the end", usual, 150*ms+on.distance*9/8+2*(on.stall+on.jitter))
+			})
+		})
+	}
+}
+
+// TestRefusalsDoNotOutlastASlowSpell shows bugs 2921 and 4103.
+// Guarantees: G16.
+func TestRefusalsDoNotOutlastASlowSpell(t *testing.T) {
+	onEachMachine(t, func(t *testing.T, m *loadModel, on machine) {
+		usual := m.percent(85)
+		m.run(2*time.Second, usual)
+		m.weather, m.capacity, m.distance = nil, machineCapacity/4, 4*ms
+		if m.run(4*time.Second, usual); usual.refused == 0 {
+			t.Fatal("the slow leader has caused no refusals")
+		}
+		on.lead(m)
+		m.run(2*time.Second, usual)
+		m.run(6*time.Second, usual)
+		m.wantServed("2 s later", usual, time.Second)
+	})
+}
+
+// Guarantees: G16.
+func TestADistantGatewayGetsItsShareOfAFlood(t *testing.T) {
+	onEachMachine(t, func(t *testing.T, m *loadModel, _ machine) {
+		m.gateways[0].link = 100 * ms
+		var floods []*crowd
+		for _, g := range m.gateways {
+			floods = append(floods, m.percent(100).at(g))
+		}
+		m.run(3*time.Second, floods...)
+		m.run(5*time.Second, floods...)
+		for i, flood := range floods {
+			if flood.served < 5000*machineCapacity/4 {
+				t.Errorf("gateway %d serves %d of %d", i, flood.served, 5000*machineCapacity)
+			}
+		}
+	})
+}
+
+// Guarantees: G16.
+func TestAGatewayThatIsShortOfCoresShedsAndHoldsUpNoOther(t *testing.T) {
+	onEachMachine(t, func(t *testing.T, m *loadModel, on machine) {
+		m.gateways[0].cores = 10
+		flood, others := m.percent(100).at(m.gateways[0]), m.percent(65).at(m.gateways[1])
+		m.run(3*time.Second, flood, others)
+		m.wantServed("as the flood began", others, time.Second)
+		m.run(5*time.Second, flood, others)
+		m.wantServed("beside the flood", others, 30*ms+on.distance*9/8+2*(on.stall+on.jitter))
+		if flood.served < 5000*9 || flood.failedLate > 0 || flood.longestWait > time.Second {
+			t.Errorf("%d of the flood are served within %v, and %d refused late", flood.served, flood.longestWait, flood.failedLate)
+		}
+	})
+}
