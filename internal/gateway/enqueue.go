@@ -36,7 +36,7 @@ func (g *gateway) Forward(now time.Time, batch []*pipeline.Request) {
 func (g *gateway) submitBatch(batch []*pipeline.Request) {
 	for _, r := range batch {
 		g.submittedUnits += r.Units
-		g.SubmitWithin(r.Limits(), r.Data(), r)
+		g.SubmitWithin(r.Limits(), r.Data(), r.Units, r)
 	}
 }
 

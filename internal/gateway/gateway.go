@@ -121,8 +121,7 @@ func (g *gateway) Flush(now time.Time) {
 	}
 	if answered := g.Forwarder.Flush(now); len(answered) > 0 {
 		g.bookEnd.Store(g.BookEnd())
-		results, refused := g.pipeline.Settle(now, answered)
-		g.NoteRefused(refused)
+		results := g.pipeline.Settle(now, answered)
 		for i := range results {
 			g.chargeSender(now, &results[i])
 			chargeRefusal(&results[i])
@@ -132,7 +131,8 @@ func (g *gateway) Flush(now time.Time) {
 		}
 		g.Reuse(answered)
 	}
-	g.pipeline.Allow(now, g.submittedUnits+g.Room(now))
+	offered, refused := g.pipeline.Allow(now, g.submittedUnits+g.Room(now))
+	g.NoteOffered(now, offered, refused)
 	g.metrics.backlog.Set(float64(g.Backlog() + g.pipeline.Queued()))
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/sequencer/chains"
+	"github.com/keelhaul/keelhaul/internal/sequencer/grant"
 	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
 	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 	"github.com/keelhaul/keelhaul/promise"
@@ -17,6 +18,7 @@ type heartbeats struct {
 	last, lastSlow time.Time
 	turns          chains.Turns
 	sent           uint64 // numbers the heartbeats to the gateways
+	grants         grant.Granter
 }
 
 // heartbeat does the work of one timing.HeartbeatInterval, and that of a timing.SlowHeartbeatInterval, if they have passed.
@@ -82,8 +84,6 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		NextSequence:    s.publisher.NextSequence(),
 		Applied:         protocol.Basis(s.Replica.Position().Applied),
 		LogEnd:          protocol.Basis(cmp.Or(s.Replica.Position().Durable, s.Replica.Position().Last)),
-		DecidedBytes:    s.load.DecidedBytes(),
-		Gateways:        uint64(len(s.host.Gateways())),
 		TakesTerms:      true,
 		HasRelease5:     s.book.Rules() >= admission.Rules10,
 		NeedsUpgrade:    s.book.NeedsUpgrade(),
@@ -101,7 +101,9 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		s.logClosures(heartbeat.Slots)
 		oldestWaiting = intake.FindOldestWaiting(s.service.filler.Frames, s.service.queue.Frames)
 	}
+	s.heartbeats.grants.Review(s.now)
 	for _, gateway := range s.host.Gateways() {
+		heartbeat.Grant = s.heartbeats.grants.For(gateway)
 		heartbeat.OldestWaiting = oldestWaiting[gateway]
 		heartbeat.RoundTripUs = uint64(s.offer.SlowRoundTrip(gateway).Microseconds())
 		s.host.Send(gateway, new(heartbeat))

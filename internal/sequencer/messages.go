@@ -24,6 +24,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		}
 	case *protocol.HeartbeatAck:
 		s.offer.HearAck(now, from, m)
+		s.heartbeats.grants.Hear(now, from, m.Load)
 
 	case *protocol.Pong, *protocol.LegsAck, *protocol.PullLegs, *protocol.Accounts:
 		s.receiveFromChain(from, message)

@@ -58,10 +58,8 @@ type Heartbeat struct {
 	HandsOver bool `pb:"481"`
 	// IsOutbid says that the sender will hand over within about a second, unless it gets quicker.
 	IsOutbid bool `pb:"610"`
-	// DecidedBytes counts the requests of all gateways that the sender has decided since its start, and Gateways
-	// is how many it knows. Release 5 sends neither.
-	DecidedBytes uint64 `pb:"600"`
-	Gateways     uint64 `pb:"601"`
+	// Grant is what this gateway may have under way. A leader of release 6 sends none, which stands for MaxGrantUnits.
+	Grant Grant `pb:"790"`
 	// Applied is the last entry that the sender has applied. It is zero if the sender sets no Answer.Basis.
 	Applied Basis `pb:"164"`
 }
@@ -74,6 +72,8 @@ type HeartbeatAck struct {
 	// Submitted counts the gateway's requests since its start. IsBackedUp says that it has all under way that it may.
 	Submitted  uint64 `pb:"480"`
 	IsBackedUp bool   `pb:"481"`
+	// Load is what the grants follow. A gateway of release 6 sends none, and heeds no grant.
+	Load Load `pb:"790"`
 }
 
 // A FrameID identifies a Submit: the gateway's incarnation, its session, and the frame's number in that session.

@@ -54,7 +54,7 @@ func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
 		f.resendTimeout = min(max(minResendTimeout, resendTimeoutFactor*roundTrip), maxResendTimeout)
 	}
 	f.resizeWindow(now, roundTrip)
-	f.budget.observe(f.inFlight[i].sent, now, f.inFlight[i].unitsAhead, f.inFlight[i].units, f.inFlight[i].bytes)
+	f.load.noteAnswer(f.inFlight[i].units, roundTrip)
 	f.answeredAt, f.answeredIn = now, f.epoch
 	f.inFlight = slices.Delete(f.inFlight, i, i+1)
 }
@@ -96,7 +96,6 @@ func (f *Forwarder[T]) joinFrames(first uint64, size int) (index int, found bool
 	for _, later := range f.inFlight[index+1 : end] {
 		joined.requests = append(joined.requests, later.requests...)
 		joined.units += later.units
-		joined.bytes += later.bytes
 	}
 	f.inFlight = slices.Delete(f.inFlight, index+1, end)
 	return index, true

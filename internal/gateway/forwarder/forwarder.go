@@ -85,7 +85,8 @@ type Forwarder[T any] struct {
 	answeredIn promise.Epoch
 	// idleAt is when Room last found that the leader owed no answer.
 	idleAt time.Time
-	budget budget
+	grant  grant
+	load   loadMeter
 
 	// inFlight holds the frames that were sent in this session and have no answer, oldest first.
 	inFlight []sentFrame[T]
@@ -119,9 +120,7 @@ type Forwarder[T any] struct {
 type sentFrame[T any] struct {
 	number uint64
 	sent   time.Time
-	// units is the frame's work, and unitsAhead that of the frames which were in flight when it was sent.
-	units, unitsAhead int64
-	bytes             int64 // of its requests
+	units  int64
 	// requests has an element for each outcome of the answer.
 	requests []ref[T]
 }
@@ -142,7 +141,7 @@ func New[T any](sender protocol.Sender, incarnation uint64) *Forwarder[T] {
 		incarnation:   incarnation,
 		resendTimeout: minResendTimeout,
 		sendWindow:    maxFrames,
-		budget:        budget{units: minWholeBudget},
+		grant:         grant{units: protocol.MaxGrantUnits},
 		waiting:       map[uint64]ref[T]{},
 	}
 }
@@ -155,7 +154,8 @@ func (f *Forwarder[T]) Receive(now time.Time, from string, message any) {
 	switch m := message.(type) {
 	case *protocol.Heartbeat:
 		f.sender.Send(from, &protocol.HeartbeatAck{
-			Interval: m.Interval, Leading: m.Leading, Submitted: f.submitted, IsBackedUp: f.Room(now) < f.budget.units/8,
+			Interval: m.Interval, Leading: m.Leading, Submitted: f.submitted, IsBackedUp: f.Room(now) < f.grant.units/8,
+			Load: f.load.report(now, m.Leading),
 		})
 		f.releaseRefusals(m.Held)
 		f.receiveHeartbeat(now, from, m)

@@ -33,6 +33,7 @@ type Limits struct {
 type request[T any] struct {
 	tag    T
 	data   []byte
+	units  int64
 	limits Limits
 	// number counts the calls to Submit.
 	number uint64
@@ -80,19 +81,20 @@ const maxSpareRecords = 4096
 // The request has the usual time limits, which count from arrived.
 func (f *Forwarder[T]) Submit(arrived time.Time, data []byte, tag T) {
 	const never = time.Hour
-	f.SubmitWithin(Limits{arrived.Add(UnavailableAfter), arrived.Add(UnknownAfter), arrived.Add(never)}, data, tag)
+	f.SubmitWithin(Limits{arrived.Add(UnavailableAfter), arrived.Add(UnknownAfter), arrived.Add(never)}, data, Units(len(data)), tag)
 }
 
-// SubmitWithin is Submit with other time limits.
-func (f *Forwarder[T]) SubmitWithin(limits Limits, data []byte, tag T) {
+// SubmitWithin is Submit with other time limits, for a request that the caller counts as that many units.
+func (f *Forwarder[T]) SubmitWithin(limits Limits, data []byte, units int64, tag T) {
 	var r *request[T]
 	if last := len(f.spareRecords) - 1; last >= 0 {
 		r, f.spareRecords = f.spareRecords[last], f.spareRecords[:last]
 	} else {
 		r = new(request[T])
 	}
-	*r = request[T]{tag: tag, data: data, limits: limits, number: f.submitted, state: unsent}
+	*r = request[T]{tag: tag, data: data, units: units, limits: limits, number: f.submitted, state: unsent}
 	f.submitted++
+	f.load.submitted += units
 	if len(f.unsent) == 0 {
 		f.unsent = f.shortUnsent[:0]
 	}

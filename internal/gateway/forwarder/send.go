@@ -95,7 +95,7 @@ func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
 		}
 		r.state = inFlight
 		bytes += len(r.data)
-		units += Units(len(r.data))
+		units += r.units
 		requests = append(requests, r.ref())
 	}
 	if len(requests) == 0 {
@@ -104,8 +104,7 @@ func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
 	if len(f.inFlight) == 0 {
 		f.resendTimerStart = now
 	}
-	frame := sentFrame[T]{number: f.nextFrame, sent: now, requests: requests}
-	frame.units, frame.unitsAhead, frame.bytes = units, f.unitsInFlight(), int64(bytes)
+	frame := sentFrame[T]{number: f.nextFrame, sent: now, units: units, requests: requests}
 	f.inFlight = append(f.inFlight, frame)
 	submit := &protocol.Submit{
 		Incarnation: f.incarnation, Session: f.session, Frame: f.nextFrame, Epoch: f.epoch, Requests: f.joinData(requests, bytes),

@@ -97,7 +97,7 @@ func TestThePromiseOfAWaitThatWasGivenUpIsIgnored(t *testing.T) {
 func TestAWaitThatBeginsLateEndsByTheRequestsLatestTime(t *testing.T) {
 	const latest, stall = 9500 * time.Millisecond, 3 * time.Second
 	h := newHarness()
-	h.SubmitWithin(Limits{h.now.Add(UnknownAfter), h.now.Add(UnknownAfter), h.now.Add(latest)}, wire.AppendBytes(nil, make([]byte, 8)), 0)
+	h.SubmitWithin(Limits{h.now.Add(UnknownAfter), h.now.Add(UnknownAfter), h.now.Add(latest)}, wire.AppendBytes(nil, make([]byte, 8)), 1, 0)
 	h.wait(stall)
 	h.receive("a", forwardertest.LeaderHeartbeat(1))
 	answer := forwardertest.Answer(h.take()[0])

@@ -22,5 +22,5 @@
 //   - heartbeat.go fixes a request's terms by the leader's clock. hold.go keeps requests back while a chain restarts.
 //   - lines.go keeps requests behind one that is tried, and trials.go has the trials.
 //   - backlog.go, waiting.go and standing.go are the policy for overload. The rest of the package knows only the methods of the types
-//     backlog and waitingRequests, and a gateway only Pipeline.Admits, Pipeline.Allow and the count that Pipeline.Settle returns.
+//     backlog and waitingRequests, and a gateway only Pipeline.Admits and Pipeline.Allow.
 package pipeline

@@ -163,7 +163,7 @@ func (g *rig) wantSent(when string, want ...*Request) {
 }
 
 func (g *rig) answer(r *Request, outcome protocol.Outcome) {
-	final, _ := g.Settle(time.Now(), []Result{{Tag: r, Outcome: outcome}})
+	final := g.Settle(time.Now(), []Result{{Tag: r, Outcome: outcome}})
 	if len(final) > 0 && outcome.Refusal == refusal.None {
 		r.End(nil, nil)
 	} else if len(final) > 0 {

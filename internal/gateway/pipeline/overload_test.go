@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder/forwardertest"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+	"github.com/keelhaul/keelhaul/internal/sequencer/grant"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -43,13 +45,13 @@ type loadModel struct {
 	queued, answers []modelFrame
 	worked          int64
 	connections     uint64
-	// decided counts bytes, of which a small call stands for a whole unit's.
-	decided int64
+	grants          grant.Granter
 }
 
 type modelGateway struct {
 	*forwarder.Forwarder[*modelCall]
 	model   *loadModel
+	name    string
 	waiting waitingRequests
 	backlog backlog
 	// link is the round trip that this gateway has beyond the model's distance. inbox has the messages on their way to it.
@@ -70,7 +72,6 @@ type modelFrame struct {
 	from   *modelGateway
 	submit *protocol.Submit
 	units  int64
-	bytes  int64
 	due    time.Time
 }
 
@@ -120,18 +121,20 @@ func newLoadModel(t *testing.T, gateways int) *loadModel {
 }
 
 func (m *loadModel) addGateway() *modelGateway {
-	g := &modelGateway{model: m}
+	g := &modelGateway{model: m, name: strconv.Itoa(len(m.gateways))}
 	g.Forwarder = forwarder.New[*modelCall](g, uint64(len(m.gateways)))
 	m.gateways = append(m.gateways, g)
 	return g
 }
 
 func (g *modelGateway) Send(_ string, message any) {
+	if ack, ok := message.(*protocol.HeartbeatAck); ok {
+		g.model.grants.Hear(g.model.now, g.name, ack.Load)
+	}
 	if submit, ok := message.(*protocol.Submit); ok && submit.Epoch == promise.Epoch(1+g.model.elections) {
 		frame := modelFrame{from: g, submit: submit}
 		for in := (wire.Reader{Rest: submit.Requests}); in.More(); {
-			size := len(in.Bytes())
-			frame.units, frame.bytes = frame.units+forwarder.Units(size), frame.bytes+int64(max(size, 512))
+			frame.units += forwarder.Units(len(in.Bytes()))
 		}
 		g.model.queued = append(g.model.queued, frame)
 	}
@@ -224,10 +227,10 @@ func (m *loadModel) lead() {
 		m.worked = 0
 	}
 	for ; len(m.answers) > 0 && !m.now.Before(m.answers[0].due); m.answers = m.answers[1:] {
-		m.decided += m.answers[0].bytes
 		m.answers[0].from.post(forwardertest.Answer(m.answers[0].submit))
 	}
 	if m.now.UnixMilli()%m.beatEvery == 0 {
+		m.grants.Review(m.now)
 		for _, g := range m.gateways {
 			g.post(m.heartbeat(g))
 		}
@@ -248,7 +251,7 @@ func (m *loadModel) heartbeat(to *modelGateway) any {
 	}
 	heartbeat := forwardertest.LeaderHeartbeat(promise.Epoch(1 + m.elections))
 	heartbeat.Counter = uint64(m.now.UnixMilli() / m.beatEvery)
-	heartbeat.DecidedBytes, heartbeat.Gateways = uint64(m.decided), uint64(len(m.gateways))
+	heartbeat.Grant = m.grants.For(to.name)
 	for _, frames := range [][]modelFrame{m.answers, m.queued} {
 		for _, frame := range frames {
 			if s := frame.submit; frame.from == to {
@@ -280,9 +283,10 @@ func (g *modelGateway) step(now time.Time) {
 	}
 	for _, result := range g.Flush(now) {
 		g.waiting.end(now, result.Tag.units)
-		g.NoteRefused(g.waiting.takeRefused())
 		g.end(now, result.Tag, result.Outcome.Refusal)
 	}
+	offered, refused := g.waiting.takeOffered()
+	g.NoteOffered(now, offered, refused)
 	g.Room(now)
 }
 

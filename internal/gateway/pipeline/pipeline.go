@@ -107,18 +107,19 @@ func (q *Pipeline) Enqueue(r *Request, arrived, now time.Time) {
 }
 
 // Allow lets requests leave the queue until that many units have gone to Host.Forward in all. The caller must call Allow every few
-// milliseconds, so that requests which become overdue meanwhile are refused.
-func (q *Pipeline) Allow(now time.Time, units int64) {
+// milliseconds, so that requests which become overdue meanwhile are refused. It returns the arguments for the Forwarder's NoteOffered.
+func (q *Pipeline) Allow(now time.Time, units int64) (offered, refused int64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.allowed = units
 	q.sweepLanes(now)
 	q.wakeWorker(now)
+	return q.waiting.takeOffered()
 }
 
 // Settle takes the Forwarder's results. It keeps the requests that are to be tried again, and returns the others, in the memory of
-// results. The caller must End those. Settle also returns how many units Admits has refused since the last call.
-func (q *Pipeline) Settle(now time.Time, results []Result) (final []Result, refused int64) {
+// results. The caller must End those.
+func (q *Pipeline) Settle(now time.Time, results []Result) (final []Result) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	var answered, settled int64
@@ -137,7 +138,7 @@ func (q *Pipeline) Settle(now time.Time, results []Result) (final []Result, refu
 	}
 	q.backlog.remove(settled)
 	q.waiting.end(now, answered)
-	return results[:len(results)-kept], q.waiting.takeRefused()
+	return results[:len(results)-kept]
 }
 
 // NoteWait is the Forwarder's OnWait. From now on the book keeps the order behind the request.

@@ -15,7 +15,7 @@ const (
 
 // A standing follows a backlog from the moment when requests began to queue, and holds the gateway's one rule for overload:
 // a backlog may grow for a short time, and must then shrink. What it has beyond that is overload. The backlog is the queue
-// together with what has left it and has no answer, so a change of the Forwarder's budget does not count.
+// together with what has left it and has no answer, so a change of the leader's grant does not count.
 //
 // So a load that the network can serve is not refused, because its queue empties. The leader's longest pause does not
 // count, and so neither does a failover, whatever its length. Nor does the time in which a slow leader is about to make way.

@@ -51,8 +51,8 @@ type waitingRequests struct {
 	agedCredit int64
 	standing   standing
 	sweptAt    time.Time
-	// refused counts the units that were refused since the last takeRefused.
-	refused int64
+	// accepted and refused count units since the last takeOffered.
+	accepted, refused int64
 }
 
 type arrival struct {
@@ -90,9 +90,10 @@ func (w *waitingRequests) refuses(now time.Time, share ratelimit.Share, units in
 	return isRefused
 }
 
-func (w *waitingRequests) takeRefused() (units int64) {
-	units, w.refused = w.refused, 0
-	return units
+func (w *waitingRequests) takeOffered() (offered, refused int64) {
+	offered, refused = w.accepted+w.refused, w.refused
+	w.accepted, w.refused = 0, 0
+	return offered, refused
 }
 
 // end records that requests of that many units, which had left the queue, have their answers.
@@ -108,6 +109,7 @@ func (w *waitingRequests) add(now time.Time, p *Request) {
 	}
 	w.standing.accept(now, p.Units, w.unitsAhead+w.units+p.Units)
 	w.units += p.Units
+	w.accepted += p.Units
 	w.signatures += p.signatures()
 	if w.line.Len() == 0 && len(w.fresh) < maxFresh {
 		w.fresh = append(w.fresh, p)

@@ -25,21 +25,16 @@ const (
 
 // A Meter measures how fast the log grows. Its zero value has seen no load.
 type Meter struct {
-	recentBytes  float64 // of the decided frames, each of which fades over loadMemory
-	decidedBytes uint64
-	tickedAt     time.Time
+	recentBytes float64 // of the decided frames, each of which fades over loadMemory
+	tickedAt    time.Time
 }
 
 // NoteDecided counts the frames of an entry that the book has decided.
 func (l *Meter) NoteDecided(entry *admission.Entry) {
 	for _, frame := range entry.Frames {
 		l.recentBytes += float64(len(frame))
-		l.decidedBytes += uint64(len(frame))
 	}
 }
-
-// DecidedBytes returns the size of all frames that have been decided.
-func (l *Meter) DecidedBytes() uint64 { return l.decidedBytes }
 
 func (l *Meter) bytesPerSecond() float64 { return l.recentBytes / loadMemory.Seconds() }
 

@@ -1,0 +1,23 @@
+package protocol
+
+// MaxGrantUnits bounds a Grant. It is about 8 MiB.
+const MaxGrantUnits = 16384
+
+// A Grant says how much a gateway may have under way at the leader. A unit is 512 bytes of a request, or a smaller request.
+type Grant struct {
+	Units uint64 `pb:"1"`
+	// IsFlooded says that the gateways are offered more than the leader can serve.
+	IsFlooded bool `pb:"2"`
+}
+
+// A Load is a gateway's report of its load.
+type Load struct {
+	// Offered is the units that clients send in a second, with those that are refused for lack of a grant.
+	Offered uint64 `pb:"1"`
+	// Answered counts the units that any leader has answered since the gateway's start.
+	Answered uint64 `pb:"2"`
+	// RoundTripUs is the least time from a frame to its answer, since the leader's last heartbeat. It is 0 if no answer has come.
+	RoundTripUs uint64 `pb:"3"`
+	// IsRefusing says that the gateway has just refused requests for lack of a grant.
+	IsRefusing bool `pb:"4"`
+}

@@ -1,0 +1,151 @@
+// Package grant decides how much each gateway may have under way at the leader. The rest waits in the gateway, where a light client
+// can overtake it, and where a flood is refused. The package reads no clock and does no I/O.
+//
+// A grant is a rate times a span of time. The rate is the gateway's share of all that the leader answers, so grants follow the
+// leader's capacity up and down. The span is then how long a request takes once all grants are used up.
+//
+//   - While the leader serves what is offered, the span is at least wholeSpan, so that a stall or a burst holds nothing back.
+//   - In a flood, it is a little over the gateway's distance, which is the round trip that it would have with no queue.
+//
+// The queue may stand in any socket, disk or scheduler, so only the gateways can measure it. They report in protocol.Load. Every
+// replica hears that, so a successor knows of a flood before it leads. See journal/grants.md.
+package grant
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+)
+
+const (
+	// wholeSpan is the least span outside floods. The grant is then at least leastWholeUnits.
+	wholeSpan, leastWholeUnits = 300 * time.Millisecond, 4096
+	// A span has shortQueue, and half of the mean distance, to spare. A distance counts as at least shortQueue.
+	shortQueue = 12 * time.Millisecond
+	// extraUnits are added to every grant, so that none can dwindle to nothing.
+	extraUnits = 128
+	// A gateway that is offered less than the busiest may have up to maxWeight times the share of that one.
+	maxWeight = 3
+)
+
+// A Granter has what one replica knows of the gateways' load. Its zero value knows of none.
+type Granter struct {
+	gateways []*gateway
+	pace     pace
+	probe    probe
+}
+
+// A gateway has the last report of one gateway, and what follows from its reports.
+type gateway struct {
+	name    string
+	heardAt time.Time
+	load    protocol.Load
+	// roundTrip is the last that was reported, and leastInProbe the least since the last probe began, or 0.
+	roundTrip, leastInProbe time.Duration
+	// distance is the round trip that is left without a queue. Any shorter one lowers it at once.
+	distance time.Duration
+	// share is its part of the leader, in units a second.
+	share float64
+	grant protocol.Grant
+}
+
+func (g *Granter) find(name string) *gateway {
+	for _, known := range g.gateways {
+		if known.name == name {
+			return known
+		}
+	}
+	return nil
+}
+
+// Hear takes a gateway's report.
+func (g *Granter) Hear(now time.Time, name string, load protocol.Load) {
+	from := g.find(name)
+	if from == nil {
+		from = &gateway{name: name, load: load, grant: protocol.Grant{Units: leastWholeUnits}}
+		g.gateways = append(g.gateways, from)
+	}
+	if load.Answered > from.load.Answered { // The count of a gateway that has restarted is lower.
+		g.pace.answered += float64(load.Answered - from.load.Answered)
+	}
+	from.heardAt, from.load = now, load
+	if trip := time.Duration(load.RoundTripUs) * time.Microsecond; trip > 0 {
+		from.roundTrip = trip
+		from.leastInProbe, from.distance = min(cmp.Or(from.leastInProbe, trip), trip), min(cmp.Or(from.distance, trip), trip)
+	}
+}
+
+// For returns a gateway's grant, as the last Review has set it.
+func (g *Granter) For(name string) protocol.Grant {
+	if known := g.find(name); known != nil {
+		return known.grant
+	}
+	return protocol.Grant{Units: leastWholeUnits}
+}
+
+// totals sums up the reports. Its times are means over the gateways' traffic.
+type totals struct {
+	offered             float64
+	roundTrip, distance time.Duration
+	isRefusing          bool
+}
+
+func (g *Granter) sum() (t totals) {
+	var weights, roundTrips, distances float64
+	for _, from := range g.gateways {
+		t.offered += float64(from.load.Offered)
+		t.isRefusing = t.isRefusing || from.load.IsRefusing
+		if weight := min(float64(from.load.Offered), from.share) + 1; from.roundTrip > 0 {
+			weights, roundTrips, distances = weights+weight, roundTrips+weight*float64(from.roundTrip), distances+weight*float64(from.distance)
+		}
+	}
+	t.roundTrip, t.distance = time.Duration(roundTrips/max(weights, 1)), time.Duration(distances/max(weights, 1))
+	return t
+}
+
+// spanFor returns the span of a flood's grant to a gateway at that distance.
+func (g *Granter) spanFor(distance time.Duration, t totals) time.Duration {
+	return max(distance, shortQueue) + shortQueue + t.distance/2 + min(g.pace.pause, wholeSpan/2)
+}
+
+// Review sets all grants. The caller runs it before each round of heartbeats.
+func (g *Granter) Review(now time.Time) {
+	t := g.sum()
+	if g.pace.measure(now, t) { // In a pause of the leader, silence says nothing about a gateway.
+		g.gateways = slices.DeleteFunc(g.gateways, func(from *gateway) bool { return now.Sub(from.heardAt) > memory+t.roundTrip })
+	}
+	isNarrow := g.measureDistances(now, t)
+	g.divide()
+	for _, to := range g.gateways {
+		units := unitsIn(g.spanFor(to.distance, t), to.share)
+		switch {
+		case !g.pace.isFlooded:
+			units = max(units, unitsIn(wholeSpan+g.pace.pause, to.share), leastWholeUnits)
+		case float64(to.load.Offered) < to.share: // It is not the cause, and makes no queue.
+			units *= 2
+		case isNarrow:
+			units = unitsIn(max(to.distance, shortQueue)/2, to.share)
+		}
+		to.grant = protocol.Grant{Units: min(units, protocol.MaxGrantUnits), IsFlooded: g.pace.isFlooded}
+	}
+}
+
+// divide shares out the rate. What a gateway leaves of its share goes to the others too.
+func (g *Granter) divide() {
+	slices.SortStableFunc(g.gateways, func(a, b *gateway) int { return cmp.Compare(a.load.Offered, b.load.Offered) })
+	weightOf := func(to *gateway) float64 {
+		return min((float64(g.gateways[len(g.gateways)-1].load.Offered)+1)/(float64(to.load.Offered)+1), maxWeight)
+	}
+	left, weights := g.pace.rate, 0.0
+	for _, to := range g.gateways {
+		weights += weightOf(to)
+	}
+	for _, to := range g.gateways {
+		to.share = left * weightOf(to) / weights
+		left, weights = left-min(to.share, float64(to.load.Offered)), weights-weightOf(to)
+	}
+}
+
+func unitsIn(span time.Duration, rate float64) uint64 { return uint64(max(rate*span.Seconds(), 0)) + extraUnits }
