@@ -3,6 +3,8 @@ package forwarder
 import (
 	"math"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
 // unitBytes is how many bytes of a request count as one unit of work. Its client sent twice as many, in hex, which is
@@ -49,14 +51,15 @@ func (f *Forwarder[T]) Room(now time.Time) int64 {
 	for i := range f.inFlight {
 		room -= f.inFlight[i].units
 	}
+	places := int64(f.sendWindow-len(f.inFlight)) * protocol.MaxFrameRequests
 	for _, queue := range [][]ref[T]{f.toResend, f.unsent} {
 		for i := 0; i < len(queue) && room > 0; i++ {
 			if r := queue[i].open(); r != nil {
-				room -= r.units
+				room, places = room-r.units, places-1
 			}
 		}
 	}
-	if room = f.grant.release(room); room == 0 {
+	if room = f.grant.release(min(room, places)); room == 0 {
 		f.load.heldAt = now
 	}
 	return room

@@ -28,6 +28,8 @@ func (g *Granter) measureDistances(now time.Time, t totals) bool {
 		p.onTimeAt = now
 	}
 	staysLate := now.Sub(p.onTimeAt) > t.roundTrip // Even frames that left after the first late answer are, so it is no stall.
+	hasLittleToGain := t.distance <= shortQueue && floodFactor*g.pace.rate > g.pace.bestRate
+	isDue := now.After(p.nextAt) && (!hasLittleToGain || now.Sub(p.nextAt) > 8*probeInterval)
 	switch {
 	case !g.pace.isFlooded:
 		*p = probe{nextAt: now.Add(probeInterval), onTimeAt: p.onTimeAt}
@@ -36,7 +38,7 @@ func (g *Granter) measureDistances(now time.Time, t totals) bool {
 				from.distance = max(from.distance, min(from.roundTrip, wholeSpan/2))
 			}
 		}
-	case p.endAt.IsZero() && (now.After(p.nextAt) || staysLate):
+	case p.endAt.IsZero() && (isDue || staysLate):
 		*p = probe{before: t.distance, expected: expected, narrowUntil: now.Add(t.roundTrip), endAt: now.Add(2*t.roundTrip + 4*shortQueue)}
 		for _, from := range g.gateways {
 			from.leastInProbe = 0

@@ -123,10 +123,10 @@ func (g *Granter) Review(now time.Time) {
 		switch {
 		case !g.pace.isFlooded:
 			units = max(units, unitsIn(wholeSpan+g.pace.pause, to.share), leastWholeUnits)
+		case isNarrow:
+			units = unitsIn(max(to.distance, shortQueue)/2, to.share) - extraUnits*3/4
 		case float64(to.load.Offered) < to.share: // It is not the cause, and makes no queue.
 			units *= 2
-		case isNarrow:
-			units = unitsIn(max(to.distance, shortQueue)/2, to.share)
 		}
 		to.grant = protocol.Grant{Units: min(units, protocol.MaxGrantUnits), IsFlooded: g.pace.isFlooded}
 	}
