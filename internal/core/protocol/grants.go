@@ -12,9 +12,8 @@ type Grant struct {
 
 // A Load is a gateway's report of its load.
 type Load struct {
-	// Offered is the units that clients send in a second, with those that are refused for lack of a grant.
-	Offered uint64 `pb:"1"`
-	// Answered counts the units that any leader has answered since the gateway's start.
+	// Offered and Answered count units since the gateway's start. The former has also those that wait, or were refused, for lack of a grant.
+	Offered  uint64 `pb:"1"`
 	Answered uint64 `pb:"2"`
 	// RoundTripUs is the least time from a frame to its answer, since the leader's last heartbeat. It is 0 if no answer has come.
 	RoundTripUs uint64 `pb:"3"`

@@ -7,18 +7,16 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-// offerMemory is about the time over which protocol.Load.Offered is averaged.
-const offerMemory = 100 * time.Millisecond
+// loadMemory is for how long a gateway counts as held back by its grant, and as refusing requests.
+const loadMemory = 200 * time.Millisecond
 
 // A loadMeter measures what the leader needs to know for its grants.
 type loadMeter struct {
-	// offered and submitted count units since reportedAt, and offeredRate is in units a second.
-	reportedAt         time.Time
+	// offered and submitted count units since the last report.
 	offered, submitted int64
-	offeredRate        float64
+	total              protocol.Load
 	// heldAt is when the grant was last used up, and refusedAt when the gateway last refused a request as overloaded.
 	heldAt, refusedAt time.Time
-	answered          uint64
 	// roundTrip is the least since the leader's last heartbeat, or 0.
 	roundTrip time.Duration
 }
@@ -32,24 +30,21 @@ func (f *Forwarder[T]) NoteOffered(now time.Time, units, refused int64) {
 
 func (l *loadMeter) noteAnswer(units int64, roundTrip time.Duration) {
 	roundTrip = max(roundTrip, time.Microsecond)
-	l.answered, l.roundTrip = l.answered+uint64(units), min(cmp.Or(l.roundTrip, roundTrip), roundTrip)
+	l.total.Answered += uint64(units)
+	l.roundTrip = min(cmp.Or(l.roundTrip, roundTrip), roundTrip)
 }
 
 // report answers a sequencer's heartbeat.
 func (l *loadMeter) report(now time.Time, isLeader bool) protocol.Load {
-	isHeld := now.Sub(l.heldAt) < 3*offerMemory
+	isHeld := now.Sub(l.heldAt) < loadMemory
 	if !isHeld { // What this gateway has no cores for is no load on the leader.
 		l.offered = l.submitted
 	}
-	passed := min(max(now.Sub(l.reportedAt), 0), time.Minute)
-	l.offeredRate = (l.offeredRate*offerMemory.Seconds() + float64(l.offered)) / (offerMemory + passed).Seconds()
-	l.reportedAt, l.offered, l.submitted = now, 0, 0
-	load := protocol.Load{
-		Offered: uint64(l.offeredRate), Answered: l.answered, RoundTripUs: uint64(l.roundTrip.Microseconds()),
-		IsRefusing: isHeld && now.Sub(l.refusedAt) < offerMemory,
-	}
+	l.total.Offered += uint64(l.offered)
+	l.total.RoundTripUs, l.total.IsRefusing = uint64(l.roundTrip.Microseconds()), isHeld && now.Sub(l.refusedAt) < loadMemory
+	l.offered, l.submitted = 0, 0
 	if isLeader {
 		l.roundTrip = 0
 	}
-	return load
+	return l.total
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestALastingFloodIsHeldToAShortBacklog(t *testing.T) {
@@ -94,13 +93,7 @@ func TestALightClientKeepsItsLatencyInSlightOverload(t *testing.T) {
 	m := newLoadModel(t, 1)
 	light, heavy := m.crowd(1, 1, 50, 1), m.crowd(18, 1, 18, servedEachMs*6/5)
 	m.run(4*time.Second, light, heavy)
-	m.wantServed("as the overload began", light, 350*time.Millisecond)
-	knownbug.Expect(t, 26, func() error {
-		if light.longestWait > 50*time.Millisecond {
-			return fmt.Errorf("a light client waits %v behind a whole budget (G16)", light.longestWait)
-		}
-		return nil
-	})
+	m.wantServed("as the overload began", light, 50*time.Millisecond)
 	used := m.run(4*time.Second, light, heavy)
 	if m.wantServed("in slight overload", light, 100*time.Millisecond); used < 0.99 {
 		t.Errorf("%.1f%% of the capacity is served", 100*used)
@@ -388,11 +381,7 @@ func TestAFloodBehindANewDistanceIsServedMostOfTheCapacity(t *testing.T) {
 	m.distance = 160 * time.Millisecond
 	flood := m.crowd(20, 1, 10, 45)
 	m.run(4*time.Second, flood)
-	used := m.run(6*time.Second, flood)
-	knownbug.Expect(t, 3363, func() error {
-		if used < 0.8 {
-			return fmt.Errorf("%.0f%% of the capacity is served (G16)", 100*used)
-		}
-		return nil
-	})
+	if used := m.run(6*time.Second, flood); used < 0.9 {
+		t.Errorf("%.0f%% of the capacity is served (G16, bug 3363)", 100*used)
+	}
 }

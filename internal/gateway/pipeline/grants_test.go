@@ -82,14 +82,15 @@ func (c *crowd) at(g *modelGateway) *crowd {
 	return c
 }
 
-// wantEvenFlood plays a flood for some seconds, each of which must serve nine tenths of a machine's capacity.
+// wantEvenFlood plays a flood for some seconds, each of which must use nine tenths of what the leader could do in it.
 func (m *loadModel) wantEvenFlood(when string, seconds int, on machine, light, flood *crowd) {
 	m.t.Helper()
 	for second := range seconds {
+		m.available, m.idle = 0, 0
 		m.run(time.Second, light, flood)
 		when := fmt.Sprintf("in second %d %s", second, when)
-		if served := light.served + flood.served; served < 900*machineCapacity || flood.longestWait > 1500*ms || flood.failedLate > 0 {
-			m.t.Errorf("%s, %d are served within %v, and %d refused late", when, served, flood.longestWait, flood.failedLate)
+		if used := 100 - 100*m.idle/m.available; used <= 90 || flood.longestWait > 1500*ms || flood.failedLate > 0 {
+			m.t.Errorf("%s, %d%% of the capacity is served within %v, and %d refused late", when, used, flood.longestWait, flood.failedLate)
 		}
 		if second >= 2 {
 			m.wantServed(when, light, 60*ms+on.distance*7/4+2*(on.stall+on.jitter))

@@ -45,6 +45,8 @@ type loadModel struct {
 	queued, answers []modelFrame
 	worked          int64
 	connections     uint64
+	// available counts the units that the leader could have worked off, and idle those that it lacked.
+	available, idle int64
 	grants          grant.Granter
 }
 
@@ -223,8 +225,9 @@ func (m *loadModel) lead() {
 		m.queued[0].due = m.now.Add(m.distance)
 		m.answers, m.queued = append(m.answers, m.queued[0]), m.queued[1:]
 	}
+	m.available += m.capacity
 	if len(m.queued) == 0 {
-		m.worked = 0
+		m.idle, m.worked = m.idle+m.worked, 0
 	}
 	for ; len(m.answers) > 0 && !m.now.Before(m.answers[0].due); m.answers = m.answers[1:] {
 		m.answers[0].from.post(forwardertest.Answer(m.answers[0].submit))

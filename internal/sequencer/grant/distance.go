@@ -6,59 +6,84 @@ import (
 )
 
 // probeInterval is the least time between two probes, unless the distances seem to have changed.
-const probeInterval = time.Second
+const probeInterval = 1500 * time.Millisecond
 
 // A probe measures the distances in a flood, where every round trip includes a queue. For one round trip, all gateways get so
-// little that the queue empties. That costs the leader about half of a distance of work.
+// little that the queue empties. In a second one, the frames of that time come back. That costs the leader a third of a distance of work.
 type probe struct {
-	// The next probe begins at nextAt, and the last one makes the grants narrow until narrowUntil. Its frames are back by endAt, which is
-	// zero from then on.
-	nextAt, narrowUntil, endAt time.Time
-	// before is the mean distance with which it began, and expected is the round trip that the grants then made room for.
-	before, expected time.Duration
+	// beganAt is when the present probe began, or zero, and nextAt is when the next one is due.
+	beganAt, nextAt time.Time
+	isNarrow        bool
+	// isRoutine says that the last probe has found about the distances that it began with.
+	isRoutine bool
+	// before is from when it began, and wasLate says that the round trips had stayed longer than the grants explain.
+	before  totals
+	wasLate bool
 	// onTimeAt is when the round trips were last about what the grants make room for.
 	onTimeAt time.Time
 }
 
-// measureDistances reports whether the grants are to be narrow now.
-func (g *Granter) measureDistances(now time.Time, t totals) bool {
+func (p *probe) isUnderWay() bool { return !p.beganAt.IsZero() }
+
+// spanFor returns the span of a narrow grant.
+func (p *probe) spanFor(distance time.Duration) time.Duration {
+	if p.isRoutine {
+		return max(distance, shortQueue) * 3 / 4
+	}
+	return max(distance, shortQueue) / 2
+}
+
+// measureDistances begins and ends the probes.
+func (g *Granter) measureDistances(now time.Time, t totals) {
 	p := &g.probe
 	expected := g.spanFor(t.distance, t) + workOf(float64(extraUnits*len(g.gateways)), g.pace.rate)
-	if isLate := t.roundTrip > expected*5/4; !isLate || !p.endAt.IsZero() {
+	isLate := t.roundTrip > expected*5/4
+	if !isLate || p.isUnderWay() {
 		p.onTimeAt = now
 	}
 	staysLate := now.Sub(p.onTimeAt) > t.roundTrip // Even frames that left after the first late answer are, so it is no stall.
-	hasLittleToGain := t.distance <= shortQueue && floodFactor*g.pace.rate > g.pace.bestRate
-	isDue := now.After(p.nextAt) && (!hasLittleToGain || now.Sub(p.nextAt) > 8*probeInterval)
 	switch {
 	case !g.pace.isFlooded:
-		*p = probe{nextAt: now.Add(probeInterval), onTimeAt: p.onTimeAt}
+		*p = probe{nextAt: now, onTimeAt: p.onTimeAt}
 		for _, from := range g.gateways {
 			if t.offered <= g.pace.rate { // No queue grows. One may stand, so this must not widen a whole grant.
 				from.distance = max(from.distance, min(from.roundTrip, wholeSpan/2))
 			}
 		}
-	case p.endAt.IsZero() && (isDue || staysLate):
-		*p = probe{before: t.distance, expected: expected, narrowUntil: now.Add(t.roundTrip), endAt: now.Add(2*t.roundTrip + 4*shortQueue)}
+	case p.isUnderWay():
+		p.isNarrow = p.isNarrow && now.Sub(p.beganAt) < t.roundTrip+3*shortQueue
+		if now.Sub(p.beganAt) > 2*t.roundTrip+6*shortQueue {
+			g.endProbe(now)
+		}
+	case t.roundTrip <= shortQueue: // The queue has emptied by itself.
+		p.nextAt, p.isRoutine = now.Add(probeInterval), true
+	case (now.After(p.nextAt) || staysLate) && t.offered > g.pace.meanRate: // Otherwise the flood is about to end.
+		*p = probe{beganAt: now, isNarrow: true, isRoutine: p.isRoutine, before: t, wasLate: staysLate, onTimeAt: now}
 		for _, from := range g.gateways {
 			from.leastInProbe = 0
 		}
-	case !p.endAt.IsZero() && now.After(p.endAt):
-		g.endProbe(now, t)
 	}
-	return now.Before(p.narrowUntil)
 }
 
-func (g *Granter) endProbe(now time.Time, t totals) {
+// endProbe takes what the probe has found. A longer distance may be only a stall, or a large request, so it is believed only in
+// part, unless the round trips had been late, or the probe has hardly shortened them.
+func (g *Granter) endProbe(now time.Time) {
+	p := &g.probe
+	wasTooNarrow := g.mean(func(from *gateway) time.Duration { return cmp.Or(from.leastInProbe, from.distance) }) > p.before.roundTrip*4/5
 	for _, from := range g.gateways {
-		from.distance = cmp.Or(from.leastInProbe, from.distance)
+		if rise := max(from.leastInProbe-from.distance, 0); wasTooNarrow || p.wasLate {
+			from.distance += rise
+		} else {
+			from.distance += rise / 3
+		}
 	}
-	p, found := &g.probe, g.sum().distance
-	p.nextAt, p.endAt = now.Add(probeInterval+4*t.roundTrip), time.Time{}
-	switch {
-	case found > p.expected-g.pace.pause: // The grants were too small for that distance, and have held the rate down.
-		g.pace.rate = g.pace.bestRate
-	case max(found, shortQueue) < p.before*3/4: // The queue may not have emptied yet.
-		p.nextAt = now
+	t := g.sum()
+	hasFallen := max(t.distance, shortQueue) < p.before.distance*7/8 // The queue may not have emptied yet.
+	p.beganAt, p.nextAt, p.isRoutine = time.Time{}, now, !hasFallen
+	if p.isRoutine {
+		p.nextAt = now.Add(probeInterval + 4*t.roundTrip)
+	}
+	if wasTooNarrow && t.distance > p.before.distance*5/4+shortQueue { // The grants have held the rate down.
+		g.pace.rate = max(g.pace.rate, g.pace.bestRate)
 	}
 }

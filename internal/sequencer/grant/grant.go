@@ -46,9 +46,9 @@ type gateway struct {
 	roundTrip, leastInProbe time.Duration
 	// distance is the round trip that is left without a queue. Any shorter one lowers it at once.
 	distance time.Duration
-	// share is its part of the leader, in units a second.
-	share float64
-	grant protocol.Grant
+	// offered is its load, and share its part of the leader, both in units a second.
+	offered, share float64
+	grant          protocol.Grant
 }
 
 func (g *Granter) find(name string) *gateway {
@@ -67,15 +67,19 @@ func (g *Granter) Hear(now time.Time, name string, load protocol.Load) {
 		from = &gateway{name: name, load: load, grant: protocol.Grant{Units: leastWholeUnits}}
 		g.gateways = append(g.gateways, from)
 	}
-	if load.Answered > from.load.Answered { // The count of a gateway that has restarted is lower.
-		g.pace.answered += float64(load.Answered - from.load.Answered)
-	}
+	offered := added(from.load.Offered, load.Offered)
+	from.offered = average(from.offered, offered, now.Sub(from.heardAt), rateMemory)
+	g.pace.offered += offered
+	g.pace.answered += added(from.load.Answered, load.Answered)
 	from.heardAt, from.load = now, load
 	if trip := time.Duration(load.RoundTripUs) * time.Microsecond; trip > 0 {
 		from.roundTrip = trip
 		from.leastInProbe, from.distance = min(cmp.Or(from.leastInProbe, trip), trip), min(cmp.Or(from.distance, trip), trip)
 	}
 }
+
+// added returns by how much a count has grown. That of a gateway which has restarted is lower.
+func added(before, now uint64) float64 { return float64(now - min(before, now)) }
 
 // For returns a gateway's grant, as the last Review has set it.
 func (g *Granter) For(name string) protocol.Grant {
@@ -92,40 +96,50 @@ type totals struct {
 	isRefusing          bool
 }
 
+func (t totals) hasQueue() bool { return t.roundTrip > t.distance*9/8+shortQueue }
+
 func (g *Granter) sum() (t totals) {
-	var weights, roundTrips, distances float64
 	for _, from := range g.gateways {
-		t.offered += float64(from.load.Offered)
+		t.offered += from.offered
 		t.isRefusing = t.isRefusing || from.load.IsRefusing
-		if weight := min(float64(from.load.Offered), from.share) + 1; from.roundTrip > 0 {
-			weights, roundTrips, distances = weights+weight, roundTrips+weight*float64(from.roundTrip), distances+weight*float64(from.distance)
+	}
+	t.roundTrip = g.mean(func(from *gateway) time.Duration { return from.roundTrip })
+	t.distance = g.mean(func(from *gateway) time.Duration { return from.distance })
+	return t
+}
+
+// mean weighs a time by the traffic of the gateways that have had an answer.
+func (g *Granter) mean(timeOf func(*gateway) time.Duration) time.Duration {
+	var sum, weights float64
+	for _, from := range g.gateways {
+		if weight := min(from.offered, from.share) + 1; from.roundTrip > 0 {
+			sum, weights = sum+weight*float64(timeOf(from)), weights+weight
 		}
 	}
-	t.roundTrip, t.distance = time.Duration(roundTrips/max(weights, 1)), time.Duration(distances/max(weights, 1))
-	return t
+	return time.Duration(sum / max(weights, 1))
 }
 
 // spanFor returns the span of a flood's grant to a gateway at that distance.
 func (g *Granter) spanFor(distance time.Duration, t totals) time.Duration {
-	return max(distance, shortQueue) + shortQueue + t.distance/2 + min(g.pace.pause, wholeSpan/2)
+	return max(distance, shortQueue) + shortQueue + t.distance/2 + g.pace.slack()
 }
 
 // Review sets all grants. The caller runs it before each round of heartbeats.
 func (g *Granter) Review(now time.Time) {
 	t := g.sum()
-	if g.pace.measure(now, t) { // In a pause of the leader, silence says nothing about a gateway.
+	if g.pace.measure(now, t, &g.probe) { // In a pause of the leader, silence says nothing about a gateway.
 		g.gateways = slices.DeleteFunc(g.gateways, func(from *gateway) bool { return now.Sub(from.heardAt) > memory+t.roundTrip })
 	}
-	isNarrow := g.measureDistances(now, t)
+	g.measureDistances(now, t)
 	g.divide()
 	for _, to := range g.gateways {
 		units := unitsIn(g.spanFor(to.distance, t), to.share)
 		switch {
 		case !g.pace.isFlooded:
 			units = max(units, unitsIn(wholeSpan+g.pace.pause, to.share), leastWholeUnits)
-		case isNarrow:
-			units = unitsIn(max(to.distance, shortQueue)/2, to.share) - extraUnits*3/4
-		case float64(to.load.Offered) < to.share: // It is not the cause, and makes no queue.
+		case g.probe.isNarrow:
+			units = max(unitsIn(g.probe.spanFor(to.distance), to.share)-extraUnits, extraUnits/4)
+		case to.offered < to.share: // It is not the cause, and makes no queue.
 			units *= 2
 		}
 		to.grant = protocol.Grant{Units: min(units, protocol.MaxGrantUnits), IsFlooded: g.pace.isFlooded}
@@ -134,9 +148,9 @@ func (g *Granter) Review(now time.Time) {
 
 // divide shares out the rate. What a gateway leaves of its share goes to the others too.
 func (g *Granter) divide() {
-	slices.SortStableFunc(g.gateways, func(a, b *gateway) int { return cmp.Compare(a.load.Offered, b.load.Offered) })
+	slices.SortStableFunc(g.gateways, func(a, b *gateway) int { return cmp.Compare(a.offered, b.offered) })
 	weightOf := func(to *gateway) float64 {
-		return min((float64(g.gateways[len(g.gateways)-1].load.Offered)+1)/(float64(to.load.Offered)+1), maxWeight)
+		return min((g.gateways[len(g.gateways)-1].offered+1)/(to.offered+1), maxWeight)
 	}
 	left, weights := g.pace.rate, 0.0
 	for _, to := range g.gateways {
@@ -144,8 +158,10 @@ func (g *Granter) divide() {
 	}
 	for _, to := range g.gateways {
 		to.share = left * weightOf(to) / weights
-		left, weights = left-min(to.share, float64(to.load.Offered)), weights-weightOf(to)
+		left, weights = left-min(to.share, to.offered), weights-weightOf(to)
 	}
 }
 
-func unitsIn(span time.Duration, rate float64) uint64 { return uint64(max(rate*span.Seconds(), 0)) + extraUnits }
+func unitsIn(span time.Duration, rate float64) uint64 {
+	return uint64(max(rate*span.Seconds(), 0)) + extraUnits
+}

@@ -8,15 +8,19 @@ const (
 	// A flood offers over floodFactor times what is answered. Short spans cost a busy leader some of its rate, since it then works in
 	// smaller batches. That alone must not pass for a flood.
 	floodFactor = 1.1
+	// maxExcess is how much of a flood is remembered. It bridges the time between two waves.
+	maxExcess = 200 * time.Millisecond
+	// maxSlack bounds what the pauses of the leader add to the wait of a light client in a flood.
+	maxSlack = 100 * time.Millisecond
 )
 
 // pace follows what the leader answers, and whether that keeps up with what the gateways are offered.
 type pace struct {
-	// answered counts the units since measuredAt.
-	measuredAt time.Time
-	answered   float64
-	// rate is in units a second, and bestRate is the highest of the last few seconds.
-	rate, bestRate float64
+	// offered and answered count the units since measuredAt.
+	measuredAt        time.Time
+	offered, answered float64
+	// The rates are in units a second. meanRate is averaged over memory, and bestRate is its highest of the last seconds.
+	rate, meanRate, bestRate float64
 	// pause is the most time that has lately been lost between two answers.
 	pause time.Duration
 	// excess is the work by which the offers have outrun floodFactor times the rate. It keeps noise from beginning or ending a flood.
@@ -25,40 +29,54 @@ type pace struct {
 }
 
 // measure reports whether anything has been answered since its last call.
-func (p *pace) measure(now time.Time, t totals) bool {
-	if p.answered == 0 && t.offered > 0 {
+func (p *pace) measure(now time.Time, t totals, last *probe) bool {
+	if p.answered == 0 {
 		return false
 	}
-	passed := min(max(now.Sub(p.measuredAt), 0), time.Minute)
+	passed := min(max(now.Sub(p.measuredAt), time.Microsecond), time.Minute)
 	// A single pause, such as a failover, says nothing about the capacity. One that comes again does.
 	counted := min(passed, 2*(p.pause+2*shortQueue))
-	p.rate = (p.rate*rateMemory.Seconds() + p.answered) / (rateMemory + counted).Seconds()
-	p.bestRate = max(p.rate, fade(p.bestRate, passed, 20*memory))
-	lost := passed - workOf(p.answered, p.rate)
-	p.pause = max(fade(p.pause, passed, memory), min(lost, t.roundTrip))
-	p.measuredAt, p.answered = now, 0
-	p.judge(counted, t)
+	p.rate = average(p.rate, p.answered, counted, rateMemory)
+	p.meanRate = average(p.meanRate, p.answered, counted, memory)
+	p.bestRate = max(p.meanRate, fade(p.bestRate, passed, 20*memory))
+	p.pause = fade(p.pause, passed, memory)
+	if !last.isUnderWay() {
+		p.pause = max(p.pause, min(passed-workOf(p.answered, p.rate), t.roundTrip))
+		if last.isRoutine && !t.hasQueue() && p.slack() < maxSlack { // The leader waits for the gateways, which may be short of cores.
+			p.pause += counted / 4
+		}
+	}
+	p.judge(p.offered*counted.Seconds()/passed.Seconds(), counted, t)
+	p.measuredAt, p.offered, p.answered = now, 0, 0
 	return true
 }
 
 // judge decides whether the load is a flood. If it is no more than has lately been served, the leader may only be late, and short
 // spans would starve it. So that is a flood only once a gateway refuses requests.
-func (p *pace) judge(passed time.Duration, t totals) {
-	capacity := p.rate
+func (p *pace) judge(offered float64, passed time.Duration, t totals) {
+	capacity, served := max(p.bestRate, p.rate), p.answered
 	if !p.isFlooded && !t.isRefusing {
-		if hasQueue := t.roundTrip > t.distance*9/8+shortQueue; !hasQueue {
-			p.excess = 0
+		if !t.hasQueue() {
+			p.excess, p.bestRate = 0, max(p.bestRate, min(p.rate, t.offered))
 			return
 		}
-		capacity = p.bestRate
+		served = capacity * passed.Seconds()
 	}
-	p.excess = min(max(p.excess+workOf((t.offered-floodFactor*capacity)*passed.Seconds(), capacity), 0), wholeSpan/3)
+	p.excess = min(max(p.excess+workOf(offered-floodFactor*served, capacity), 0), maxExcess)
 	p.isFlooded = p.isFlooded && p.excess > 0 || p.excess > shortQueue
 }
+
+// slack returns what a span needs to keep the leader busy through such pauses as it has lately had.
+func (p *pace) slack() time.Duration { return min(p.pause*3/2, maxSlack) }
 
 // workOf returns how long some units take at a rate.
 func workOf(units, rate float64) time.Duration {
 	return time.Duration(units / max(rate, 1) * float64(time.Second))
+}
+
+// average returns a rate after some more units have been counted in some more time.
+func average(rate, units float64, passed, memory time.Duration) float64 {
+	return (rate*memory.Seconds() + units) / (memory + min(max(passed, 0), time.Minute)).Seconds()
 }
 
 // fade returns what is left of a value after some time.
