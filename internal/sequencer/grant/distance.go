@@ -46,7 +46,10 @@ func (g *Granter) measureDistances(now time.Time, t totals) {
 	case !g.pace.isFlooded:
 		*p = probe{nextAt: now, onTimeAt: p.onTimeAt}
 		for _, from := range g.gateways {
-			if t.offered <= g.pace.rate { // No queue grows. One may stand, so this must not widen a whole grant.
+			switch {
+			case g.pace.pause > wholeSpan/2: // The distance may have grown by that pause. If not, the next round trips show it.
+				from.distance = from.roundTrip
+			case t.offered <= g.pace.rate: // No queue grows. One may stand, so this must not widen a whole grant.
 				from.distance = max(from.distance, min(from.roundTrip, wholeSpan/2))
 			}
 		}
