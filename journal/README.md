@@ -233,6 +233,7 @@ A few terms recur:
 - [overload.md](overload.md): A message is accepted only if it leaves as much capacity free as its client has waiting.
 - [standing-queue.md](standing-queue.md): A flood queues fairly at the gateway, and only a queue that does not shrink is
   refused.
+- [grants.md](grants.md): The leader grants what each gateway may have under way. That replaced the budgets of the next two files.
 - [one-rate-for-all-gateways.md](one-rate-for-all-gateways.md): Gateways judge a cut by the leader's total rate, since by their own they outbid
   each other.
 - [budget.md](budget.md): Only a flood cuts what a gateway may have under way, and a long round trip does not.

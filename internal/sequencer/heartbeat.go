@@ -101,7 +101,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		s.logClosures(heartbeat.Slots)
 		oldestWaiting = intake.FindOldestWaiting(s.service.filler.Frames, s.service.queue.Frames)
 	}
-	s.heartbeats.grants.Review(s.now)
+	s.heartbeats.grants.Review(s.now, heartbeat.Leading)
 	for _, gateway := range s.host.Gateways() {
 		heartbeat.Grant = s.heartbeats.grants.For(gateway)
 		heartbeat.OldestWaiting = oldestWaiting[gateway]

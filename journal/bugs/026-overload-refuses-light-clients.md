@@ -3,7 +3,7 @@
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
 - **Kind:** slow or stopped
-- **Known issue:** Until refusals begin, as in a flood's first second, light clients wait 300 ms or more. On nodes that are short of
+- **Known issue:** In a steep flood's first half second, light clients wait 300 ms or more. On nodes that are short of
   cores, some wait over 100 ms throughout. They are not told apart from a flood of thousands of addresses (G16).
 - **How it showed:** At four to five times the load that a gateway could serve, up to 22% of a light client's requests
   were refused, after up to 4.2 s, against G16.
@@ -14,6 +14,9 @@
 - **Cost:** That may cost a tenth of the capacity, or a fifth on starved nodes, but never more than half of what is refused. So it
   does not make overload last ([bug 1120](1120-budget-starves-a-gateway.md)). [one-rate-for-all-gateways.md](../one-rate-for-all-gateways.md) has how
   it came to hold in slight overload, and for as long as a flood lasts.
-- **Test:** `TestTheHeaviestClientLosesFirst`, `TestALightClientOvertakesAFloodInALine` and
-  `TestALightClientDoesNotWaitBehindTheFramesThatHaveBeenSent`. The first part of `TestALightClientKeepsItsLatencyInSlightOverload` is expected to fail.
-- **What remains:** The wait until refusals begin, the tail on starved nodes, and floods of thousands of addresses.
+- **A later fix:** [The leader's grants](../grants.md) become short as soon as the load exceeds what has lately been served, and no longer only once
+  refusals have begun. In the model a light client waits under 50 ms as a slight overload begins, where it waited 300.
+- **Test:** `TestTheHeaviestClientLosesFirst`, `TestALightClientOvertakesAFloodInALine`, `TestALightClientDoesNotWaitBehindTheFramesThatHaveBeenSent` and
+  `TestALightClientKeepsItsLatencyInSlightOverload`, whose first part failed before the grants.
+- **No test:** The tail needs nodes that are short of cores. `go test ./e2e -run OverloadFigures -measure -v` shows it.
+- **What remains:** A steep flood's first half second, the tail on starved nodes, and floods of thousands of addresses.

@@ -17,6 +17,7 @@ type Load struct {
 	Answered uint64 `pb:"2"`
 	// RoundTripUs is the least time from a frame to its answer, since the leader's last heartbeat. It is 0 if no answer has come.
 	RoundTripUs uint64 `pb:"3"`
-	// IsRefusing says that the gateway has just refused requests for lack of a grant.
+	// IsHeld says that the gateway has lately used up its grant, and IsRefusing that it has also refused requests.
+	IsHeld     bool `pb:"5"`
 	IsRefusing bool `pb:"4"`
 }

@@ -41,7 +41,8 @@ func (l *loadMeter) report(now time.Time, isLeader bool) protocol.Load {
 		l.offered = l.submitted
 	}
 	l.total.Offered += uint64(l.offered)
-	l.total.RoundTripUs, l.total.IsRefusing = uint64(l.roundTrip.Microseconds()), isHeld && now.Sub(l.refusedAt) < loadMemory
+	l.total.RoundTripUs = uint64(l.roundTrip.Microseconds())
+	l.total.IsHeld, l.total.IsRefusing = isHeld, isHeld && now.Sub(l.refusedAt) < loadMemory
 	l.offered, l.submitted = 0, 0
 	if isLeader {
 		l.roundTrip = 0

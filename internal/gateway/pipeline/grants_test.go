@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/sequencer/grant"
 )
 
 const ms = time.Millisecond
@@ -68,6 +70,7 @@ func (m *loadModel) elect(on machine, gap time.Duration, crowds ...*crowd) {
 	m.run(gap, crowds...)
 	m.epoch, m.queued = 1, nil
 	m.elections++
+	m.grants, m.nextGrants = m.nextGrants, grant.Granter{}
 	on.lead(m)
 }
 
@@ -101,6 +104,7 @@ func (m *loadModel) wantEvenFlood(when string, seconds int, on machine, light, f
 // TestAFloodIsServedEvenlyAlsoAcrossAFailover shows bugs 3363 and 4104.
 // Guarantees: G16.
 func TestAFloodIsServedEvenlyAlsoAcrossAFailover(t *testing.T) {
+	t.Parallel()
 	for _, load := range []int{150, 300} {
 		t.Run(fmt.Sprint(load), func(t *testing.T) {
 			onEachMachine(t, func(_ *testing.T, m *loadModel, on machine) {
@@ -122,6 +126,7 @@ func TestAFloodIsServedEvenlyAlsoAcrossAFailover(t *testing.T) {
 // TestNothingIsRefusedBelowTheCapacity shows bugs 2921 and 4103.
 // Guarantees: G16.
 func TestNothingIsRefusedBelowTheCapacity(t *testing.T) {
+	t.Parallel()
 	for name, trouble := range map[string]func(m *loadModel, on machine, usual *crowd){
 		"a failover":  func(m *loadModel, on machine, usual *crowd) { m.elect(on, time.Second, usual) },
 		"a hand-over": func(m *loadModel, on machine, usual *crowd) { m.elect(on, 10*ms, usual) },
@@ -164,6 +169,10 @@ func TestNothingIsRefusedBelowTheCapacity(t *testing.T) {
 				m.wantServed("when a gateway was left", usual, time.Second)
 				m.gateways = m.gateways[:3]
 			}
+		},
+		"a gateway that ignores its grant": func(m *loadModel, on machine, usual *crowd) {
+			m.gateways[0].ignoresGrants = true
+			m.elect(on, time.Second, usual)
 		},
 		"bursts": func(m *loadModel, _ machine, usual *crowd) {
 			burst := m.percent(4 * 70)
@@ -237,6 +246,40 @@ func TestAGatewayThatIsShortOfCoresShedsAndHoldsUpNoOther(t *testing.T) {
 		m.wantServed("beside the flood", others, 30*ms+on.distance*9/8+2*(on.stall+on.jitter))
 		if flood.served < 5000*9 || flood.failedLate > 0 || flood.longestWait > time.Second {
 			t.Errorf("%d of the flood are served within %v, and %d refused late", flood.served, flood.longestWait, flood.failedLate)
+		}
+	})
+}
+
+// Guarantees: G16.
+func TestAFloodIsBoundedAtGatewaysThatIgnoreTheirGrants(t *testing.T) {
+	t.Parallel()
+	for _, ignoring := range []int{1, 3} {
+		t.Run(fmt.Sprint(ignoring), func(t *testing.T) {
+			onEachMachine(t, func(t *testing.T, m *loadModel, _ machine) {
+				for _, g := range m.gateways[:ignoring] {
+					g.ignoresGrants = true
+				}
+				light, flood := m.crowd(3, 1, 50, 1), m.percent(200)
+				m.run(3*time.Second, light, flood)
+				m.run(3*time.Second, light, flood)
+				m.wantServed("in the flood", light, 700*ms)
+				if flood.served < 2700*machineCapacity || flood.failedLate > 0 || flood.longestWait > time.Second {
+					t.Errorf("%d are served within %v, and %d refused late", flood.served, flood.longestWait, flood.failedLate)
+				}
+			})
+		})
+	}
+}
+
+// TestGrantsAreWholeAgainAfterAFlood has so little load afterwards that it shows nothing of the capacity.
+func TestGrantsAreWholeAgainAfterAFlood(t *testing.T) {
+	onEachMachine(t, func(t *testing.T, m *loadModel, _ machine) {
+		light := m.crowd(3, 1, 50, 1)
+		if m.run(2*time.Second, light, m.percent(200)); !m.grants.For("0").IsFlooded {
+			t.Fatal("the flood is not noticed")
+		}
+		if m.run(2*time.Second, light); m.grants.For("0").IsFlooded {
+			t.Error("2 s after the flood, the grants are still short")
 		}
 	})
 }

@@ -47,7 +47,8 @@ type loadModel struct {
 	connections     uint64
 	// available counts the units that the leader could have worked off, and idle those that it lacked.
 	available, idle int64
-	grants          grant.Granter
+	// grants are the leader's, and nextGrants those of a follower.
+	grants, nextGrants grant.Granter
 }
 
 type modelGateway struct {
@@ -63,6 +64,8 @@ type modelGateway struct {
 	cores int
 	// isDeaf says that the leader's messages are lost.
 	isDeaf bool
+	// ignoresGrants says that the gateway hears none, as from a leader of release 6.
+	ignoresGrants bool
 }
 
 type modelMessage struct {
@@ -129,9 +132,11 @@ func (m *loadModel) addGateway() *modelGateway {
 	return g
 }
 
-func (g *modelGateway) Send(_ string, message any) {
-	if ack, ok := message.(*protocol.HeartbeatAck); ok {
+func (g *modelGateway) Send(to string, message any) {
+	if ack, ok := message.(*protocol.HeartbeatAck); ok && to == "a" {
 		g.model.grants.Hear(g.model.now, g.name, ack.Load)
+	} else if ok {
+		g.model.nextGrants.Hear(g.model.now, g.name, ack.Load)
 	}
 	if submit, ok := message.(*protocol.Submit); ok && submit.Epoch == promise.Epoch(1+g.model.elections) {
 		frame := modelFrame{from: g, submit: submit}
@@ -233,9 +238,15 @@ func (m *loadModel) lead() {
 		m.answers[0].from.post(forwardertest.Answer(m.answers[0].submit))
 	}
 	if m.now.UnixMilli()%m.beatEvery == 0 {
-		m.grants.Review(m.now)
+		m.grants.Review(m.now, true)
 		for _, g := range m.gateways {
 			g.post(m.heartbeat(g))
+		}
+	}
+	if m.now.UnixMilli()%100 == 10 {
+		m.nextGrants.Review(m.now, false)
+		for _, g := range m.gateways {
+			g.Receive(m.now, "b", new(protocol.Heartbeat))
 		}
 	}
 }
@@ -254,7 +265,9 @@ func (m *loadModel) heartbeat(to *modelGateway) any {
 	}
 	heartbeat := forwardertest.LeaderHeartbeat(promise.Epoch(1 + m.elections))
 	heartbeat.Counter = uint64(m.now.UnixMilli() / m.beatEvery)
-	heartbeat.Grant = m.grants.For(to.name)
+	if !to.ignoresGrants {
+		heartbeat.Grant = m.grants.For(to.name)
+	}
 	for _, frames := range [][]modelFrame{m.answers, m.queued} {
 		for _, frame := range frames {
 			if s := frame.submit; frame.from == to {

@@ -34,7 +34,7 @@ func (p *probe) spanFor(distance time.Duration) time.Duration {
 }
 
 // measureDistances begins and ends the probes.
-func (g *Granter) measureDistances(now time.Time, t totals) {
+func (g *Granter) measureDistances(now time.Time, t totals, leads bool) {
 	p := &g.probe
 	expected := g.spanFor(t.distance, t) + workOf(float64(extraUnits*len(g.gateways)), g.pace.rate)
 	isLate := t.roundTrip > expected*5/4
@@ -53,6 +53,8 @@ func (g *Granter) measureDistances(now time.Time, t totals) {
 				from.distance = max(from.distance, min(from.roundTrip, wholeSpan/2))
 			}
 		}
+	case !leads: // Nobody heeds its grants.
+		*p = probe{nextAt: now.Add(memory), onTimeAt: now}
 	case p.isUnderWay():
 		p.isNarrow = p.isNarrow && now.Sub(p.beganAt) < t.roundTrip+3*shortQueue
 		if now.Sub(p.beganAt) > 2*t.roundTrip+6*shortQueue {

@@ -93,7 +93,7 @@ func (g *Granter) For(name string) protocol.Grant {
 type totals struct {
 	offered             float64
 	roundTrip, distance time.Duration
-	isRefusing          bool
+	isHeld, isRefusing  bool
 }
 
 func (t totals) hasQueue() bool { return t.roundTrip > t.distance*9/8+shortQueue }
@@ -101,7 +101,7 @@ func (t totals) hasQueue() bool { return t.roundTrip > t.distance*9/8+shortQueue
 func (g *Granter) sum() (t totals) {
 	for _, from := range g.gateways {
 		t.offered += from.offered
-		t.isRefusing = t.isRefusing || from.load.IsRefusing
+		t.isHeld, t.isRefusing = t.isHeld || from.load.IsHeld, t.isRefusing || from.load.IsRefusing
 	}
 	t.roundTrip = g.mean(func(from *gateway) time.Duration { return from.roundTrip })
 	t.distance = g.mean(func(from *gateway) time.Duration { return from.distance })
@@ -125,12 +125,12 @@ func (g *Granter) spanFor(distance time.Duration, t totals) time.Duration {
 }
 
 // Review sets all grants. The caller runs it before each round of heartbeats.
-func (g *Granter) Review(now time.Time) {
+func (g *Granter) Review(now time.Time, leads bool) {
 	t := g.sum()
 	if g.pace.measure(now, t, &g.probe) { // In a pause of the leader, silence says nothing about a gateway.
 		g.gateways = slices.DeleteFunc(g.gateways, func(from *gateway) bool { return now.Sub(from.heardAt) > memory+t.roundTrip })
 	}
-	g.measureDistances(now, t)
+	g.measureDistances(now, t, leads)
 	g.divide()
 	for _, to := range g.gateways {
 		units := unitsIn(g.spanFor(to.distance, t), to.share)

@@ -1,6 +1,10 @@
 package grant
 
-import "time"
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
+)
 
 const (
 	// rateMemory is about the time over which the rate is averaged. A pause and a silent gateway are remembered for about memory.
@@ -17,8 +21,8 @@ const (
 // pace follows what the leader answers, and whether that keeps up with what the gateways are offered.
 type pace struct {
 	// offered and answered count the units since measuredAt.
-	measuredAt        time.Time
-	offered, answered float64
+	reviewedAt, measuredAt time.Time
+	offered, answered      float64
 	// The rates are in units a second. meanRate is averaged over memory, and bestRate is its highest of the last seconds.
 	rate, meanRate, bestRate float64
 	// pause is the most time that has lately been lost between two answers.
@@ -30,12 +34,13 @@ type pace struct {
 
 // measure reports whether anything has been answered since its last call.
 func (p *pace) measure(now time.Time, t totals, last *probe) bool {
-	if p.answered == 0 {
+	interval := min(max(now.Sub(p.reviewedAt), timing.HeartbeatInterval), timing.SlowHeartbeatInterval)
+	if p.reviewedAt = now; p.answered == 0 {
 		return false
 	}
 	passed := min(max(now.Sub(p.measuredAt), time.Microsecond), time.Minute)
 	// A single pause, such as a failover, says nothing about the capacity. One that comes again does.
-	counted := min(passed, 2*(p.pause+2*shortQueue))
+	counted := min(passed, interval+2*(p.pause+shortQueue))
 	p.rate = average(p.rate, p.answered, counted, max(rateMemory, t.distance))
 	p.meanRate = average(p.meanRate, p.answered, counted, memory)
 	p.bestRate = max(p.meanRate, fade(p.bestRate, passed, 20*memory))
@@ -55,11 +60,12 @@ func (p *pace) measure(now time.Time, t totals, last *probe) bool {
 // spans would starve it. So that is a flood only once a gateway refuses requests.
 func (p *pace) judge(offered float64, passed time.Duration, t totals) {
 	capacity, served := max(p.bestRate, p.rate), p.answered
-	if !p.isFlooded && !t.isRefusing {
-		if !t.hasQueue() {
-			p.excess, p.bestRate = 0, max(p.bestRate, min(p.rate, t.offered))
-			return
-		}
+	isCalm := !p.isFlooded && !t.isRefusing
+	if isCalm && !t.hasQueue() {
+		p.excess, p.bestRate = 0, max(p.bestRate, min(p.rate, t.offered))
+		return
+	}
+	if isCalm || !t.isHeld { // The leader may only be late, or could have done more.
 		served = capacity * passed.Seconds()
 	}
 	p.excess = min(max(p.excess+workOf(offered-floodFactor*served, capacity), 0), maxExcess)
