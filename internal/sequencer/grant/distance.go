@@ -54,7 +54,7 @@ func (g *Granter) measureDistances(now time.Time, t totals, leads bool) {
 			}
 		}
 	case !leads: // Nobody heeds its grants.
-		*p = probe{nextAt: now.Add(memory), onTimeAt: now}
+		*p = probe{nextAt: now.Add(probeInterval), isRoutine: true, onTimeAt: now}
 	case p.isUnderWay():
 		p.isNarrow = p.isNarrow && now.Sub(p.beganAt) < t.roundTrip+3*shortQueue
 		if now.Sub(p.beganAt) > 2*t.roundTrip+6*shortQueue {
