@@ -197,6 +197,7 @@ A few terms recur:
 - [the-disk-behind-the-receipt.md](the-disk-behind-the-receipt.md): The scrubbers' readahead was the disk's largest burst. Background
   pieces are written at random moments.
 - [bytes-behind-the-receipt.md](bytes-behind-the-receipt.md): Every byte that the nodes write. Blocks are compressed, and checkpoints rarer.
+- [fewer-bytes.md](fewer-bytes.md): Members take turns at a chain's checkpoints. What else they could save, and at what price.
 - [the-write-path.md](the-write-path.md): What slows the fsync of a replica. A busy log fills its next file ahead, and the anchor still carries the entries.
 - [where-the-time-goes.md](where-the-time-goes.md): The time, cores and bytes of a request on one machine, beside the least. The disk has a slow state, which limits only new bytes.
 - [cost-behind-the-receipt.md](cost-behind-the-receipt.md): The time and memory of chains, members and oracles. Balances stay sorted.

@@ -30,6 +30,7 @@ The members wrote **119.5 MB/s in place of 125.1**, in one run of 42 s each. A c
 An old chain should gain more: its checkpoint is due after a quarter of `retain_mib` at the latest, however large it is. We did not measure that.
 
 A rebuild costs one more round of questions, and 200 ms if a member is silent. If the member with the newest checkpoint is lost together with the chain, the rebuild executes up to three times as many blocks.
+In one run at full load, with data in memory, we emptied Ferrow, a member and Quay in turn, for a second each. The chains refused for about 3 and 4.5 s. Nothing broke, and the audit was clean.
 
 | option | why not |
 | --- | --- |
