@@ -81,7 +81,7 @@ type planFlags struct {
 	remainsFlags
 	Successor       bool             `help:"Accept a successor network, or ask for one although the genesis could stay."`
 	LoseChainBlocks bool             `help:"Accept that final transactions are undone, or may be, because no disk has their blocks."`
-	TrustPages      []string         `placeholder:"ID" help:"Believe the cashbook that a revoked or removed member's certificate has signed. The plan names the IDs."`
+	TrustPages      []string         `placeholder:"ID" help:"Believe the cashbook that only one member has signed, or a revoked or removed member's certificate. The plan names the IDs."`
 	IgnorePages     []string         `placeholder:"ID" help:"Go on without the cashbook that such a certificate has signed, since it may be stolen or forged."`
 	End             uint64           `placeholder:"BLOCK" help:"If the anchors are lost, vouch that no later settlement block was ever final. If one was, the record forks and the bond can be slashed."`
 	Fund            *etherAmount     `placeholder:"ETHER" help:"The most that a successor pays for claims of old receipts (default: no limit for the keys in use, and the escrow and the bond for all others)."`

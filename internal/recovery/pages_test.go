@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/manifest"
+	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/rollup/pagestore"
 )
@@ -131,6 +132,55 @@ func TestALaterCashbookUnderAFormerCertificateIsNeverLeftOutInSilence(t *testing
 				t.Errorf("Bob has %d wei without the pages (%v), and %d with them (%v)", ignored, errOfIgnored, trusted, err)
 			}
 		})
+	}
+}
+
+// Both pages are on Ferrow's disk, and no record has survived. The first member has made up the later one.
+// Guarantees: G51.
+func TestOneMemberAloneCannotGiveASuccessorItsLedger(t *testing.T) {
+	network, dir := certifiedNetwork(t), t.TempDir()
+	honest, forged := rulestest.NewGame(t, rulestest.SmallGenesis(), t.TempDir()), rulestest.NewGame(t, rulestest.SmallGenesis(), t.TempDir())
+	honest.PayBob(rulestest.Quay, 5)
+	forged.EndBlocksUntil(10)
+	forged.PayBob(rulestest.Quay, 900)
+	forged.Body.Actions = append(forged.Body.Actions, []byte(record.Snapshot))
+	forged.EndBlock()
+	network = &config.Network{Dir: network.Dir, Genesis: honest.Config, Topology: network.Topology}
+	attest := func(g *rulestest.Game, signer string) protocol.Attestation {
+		identity, err := network.Identity(signer)
+		rulestest.Must(t, err)
+		a := protocol.Attestation{Height: g.Height, Page: g.LastPage}
+		a.Certificate, a.Signature = identity.Sign(a.Text(g.Genesis))
+		return a
+	}
+	rulestest.Must(t, pagestore.WriteSignatures(disk.OS, dir, []protocol.Attestation{
+		attest(honest, members[1]), attest(forged, members[0]), attest(forged, "ferrow"),
+	}))
+	plan := func(choices Choices) (bobs uint64, err error) {
+		s, err := Inspect(Sources{FS: disk.OS, Network: network, Dirs: []string{dir}})
+		rulestest.Must(t, err)
+		defer s.Close()
+		choices.Now, choices.Random = time.UnixMilli(honest.Config.TimeMs), rand.Reader
+		p, err := s.Plan(t.Context(), choices)
+		if err != nil {
+			return 0, err
+		}
+		return new(p.founding.End.Ledger.Balance(rulestest.Bob)).Uint64(), nil
+	}
+	putPage(t, network, dir, new(attest(honest, members[0])), honest.Page())
+	if bobs, err := plan(consent); bobs != 5 || err != nil {
+		t.Fatalf("with the page that two members have signed, Bob has %d wei: %v", bobs, err)
+	}
+	putPage(t, network, dir, new(attest(forged, members[0])), forged.Page())
+	bobs, err := plan(consent)
+	id := regexp.MustCompile(`[0-9a-f]{24}`).FindAllString(fmt.Sprint(err), 1)
+	if id == nil {
+		t.Fatalf("on one member's word, Bob has %d wei: %v", bobs, err)
+	}
+	ignored, errOfIgnored := plan(Choices{IgnorePages: id})
+	trusted, err := plan(Choices{TrustPages: id})
+	if ignored != 5 || trusted != 900 || errors.Join(errOfIgnored, err) != nil {
+		t.Errorf("Bob has %d wei without that page (%v), and %d with it (%v)", ignored, errOfIgnored, trusted, err)
 	}
 }
 

@@ -127,16 +127,13 @@ func (s *Survey) gather(ctx context.Context, choices Choices) (p *Plan, err erro
 	if p.age() > settlement.MaxRecoveryAge {
 		return nil, fmt.Errorf("this machine's clock shows the year %d; set it, and try again", choices.Now.Year())
 	}
-	if err := errors.Join(s.checkMembers(), s.trustSigners(&choices)); err != nil {
+	if err := s.checkMembers(); err != nil {
 		return nil, err
-	}
-	if s.cashbook != nil {
-		s.published = max(s.published, s.cashbook.Height)
 	}
 	if p.record, err = s.merge(ctx); err != nil {
 		return nil, err
 	}
-	if err := p.checkSigners(); err != nil {
+	if err := p.chooseCashbook(); err != nil {
 		return nil, err
 	}
 	if err := p.adoptCashbook(); err != nil {

@@ -137,8 +137,12 @@ func (w *wreck) putChainNode(n chainNode) {
 
 // putPages writes the pages up to a settlement block, and reports whether they are intact.
 func (w *wreck) putPages(dir string, height uint64) bool {
-	member, err := w.network.Identity(members[w.IntN(len(members))])
+	first := w.IntN(len(members))
+	member, err := w.network.Identity(members[first])
 	w.must(err)
+	second, err := w.network.Identity(members[(first+1)%len(members)])
+	w.must(err)
+	var signatures []protocol.Attestation
 	var all pagestore.Collection
 	attest := func(p *keptPage, at uint64) *protocol.Attestation {
 		a := &protocol.Attestation{Height: at, Page: p.id, Recorded: w.past[at].status.Recorded}
@@ -153,6 +157,9 @@ func (w *wreck) putPages(dir string, height uint64) bool {
 		if i == len(w.pages)-1 || w.pages[i+1].Height > height {
 			signedAt = height
 		}
+		seconded := attest(p, p.Height)
+		seconded.Certificate, seconded.Signature = second.Sign(seconded.Text(w.Genesis))
+		signatures = append(signatures, *seconded)
 		signed, err := pagestore.NewSigned(attest(p, signedAt), p.encoded)
 		w.must(err)
 		if all.Add(signed); p.IsSnapshot {
@@ -167,6 +174,7 @@ func (w *wreck) putPages(dir string, height uint64) bool {
 		w.counts.add("withheld pages")
 		return false
 	}
+	w.must(pagestore.WriteSignatures(w.fs, dir, signatures))
 	if w.must(run.Write(w.fs, dir)); w.oneIn(10) {
 		w.counts.add("damaged pages")
 		w.damage(filepath.Join(dir, pagestore.Dir))
@@ -239,7 +247,7 @@ func (w *wreck) damage(dir string) {
 		w.must(err)
 		for _, entry := range entries {
 			switch path := filepath.Join(dir, entry.Name()); {
-			case entry.Name() == pagestore.Dir || strings.HasPrefix(entry.Name(), "manifest"):
+			case strings.HasPrefix(entry.Name(), pagestore.Dir) || strings.HasPrefix(entry.Name(), "manifest"):
 			case entry.IsDir():
 				list(path)
 			default:

@@ -133,7 +133,7 @@ func Inspect(sources Sources) (*Survey, error) {
 	}
 	if err == nil {
 		s.readChainsFile()
-		err = errors.Join(s.findCashbook(nil), s.openChains(s.withChainsSeen(s.Network.Genesis)))
+		err = errors.Join(s.inspectCashbook(), s.openChains(s.withChainsSeen(s.Network.Genesis)))
 	}
 	if err != nil {
 		s.Close()

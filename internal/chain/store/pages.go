@@ -22,7 +22,7 @@ const pageWait = 2 * time.Second
 
 func (d *Store) newPages() *pagestore.Store {
 	return pagestore.New(pagestore.Config{
-		FS: disk.OS, DataDir: d.node.DataDir, Fetch: d.fetch, Logger: d.node.Logger,
+		FS: disk.OS, DataDir: d.node.DataDir, Fetch: d.fetch, Logger: d.node.Logger, GathersSignatures: true,
 		Members: func() []string { return machine.KeepersOf(d.node.Net.CurrentTopology()) },
 	})
 }

@@ -26,7 +26,7 @@ var (
 
 	verdictstore = files(Salvaged, "record", "record-checkpoints", "record-roots", "record-archive", "fold.checkpoint")
 	finder       = files(Remade, "record-index")
-	pagestore    = files(Salvaged, "cashbook")
+	pagestore    = files(Salvaged, "cashbook", "cashbook-signatures")
 
 	// copies is a chain's final history, as its nodes, the members and a backup keep it.
 	copies = files(Salvaged, "accounts.v2", "state.v1", "copied", "first-kept", "pruned", "pruned-horizon", "pruned-by-twin")

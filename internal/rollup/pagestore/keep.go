@@ -25,7 +25,11 @@ func (s *Store) Run(ctx context.Context) error {
 	err := s.load()
 	ticker := time.NewTicker(scrubInterval)
 	defer ticker.Stop()
-	fetcher, scrubber := fetcher{Store: s}, scrubber{Store: s}
+	signatures := &signatureKeeper{Store: s}
+	defer signatures.running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	fetcher, scrubber := fetcher{Store: s, signatures: signatures}, scrubber{Store: s}
 	for err == nil && ctx.Err() == nil {
 		wake, retry := s.wake, (<-chan time.Time)(nil)
 		if _, _, isLacking := s.lack(); isLacking && len(s.offered) == 0 {
@@ -39,6 +43,7 @@ func (s *Store) Run(ctx context.Context) error {
 		case p := <-s.offered:
 			err = s.add(p)
 		case <-ticker.C:
+			signatures.renew(ctx)
 			err = scrubber.step()
 		case <-wake:
 		case <-retry:

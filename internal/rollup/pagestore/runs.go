@@ -51,6 +51,11 @@ func (c *Collection) Add(p *Signed) {
 // Attest adds an attestation.
 func (c *Collection) Attest(a protocol.Attestation) { c.attestations = append(c.attestations, a) }
 
+// AttestationsOf returns those of one page.
+func (c *Collection) AttestationsOf(id page.ID) []protocol.Attestation {
+	return slices.DeleteFunc(slices.Clone(c.attestations), func(a protocol.Attestation) bool { return a.Page != id })
+}
+
 // Newest returns the Run of the newest attestation that isGenuine accepts, and whose pages are all there, or nil. It fails if
 // isGenuine does.
 func (c *Collection) Newest(isGenuine func(*protocol.Attestation) (bool, error)) (*Run, error) {

@@ -8,7 +8,7 @@
 //   - A Mark is booked only while the Store holds the Mark's page, or a later one.
 //
 // store.go says what may be written beside the pages, keep.go writes and checks them, and transfer.go passes them on.
-// files.go has their files, and runs.go puts those of many stopped disks together.
+// files.go has their files, signatures.go has more members sign them, and runs.go puts those of many stopped disks together.
 package pagestore
 
 import (
@@ -44,6 +44,8 @@ type Config struct {
 	// Members returns those to fetch from.
 	Members func() []string
 	Logger  *slog.Logger
+	// GathersSignatures is for a chain's node, which has no record to confirm its pages.
+	GathersSignatures bool
 }
 
 // A Mark is what a node knows of the record after one settlement block.

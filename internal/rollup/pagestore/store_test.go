@@ -381,3 +381,52 @@ func TestStalledTransfersShareOnePageInMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestAChainHasTwoMembersSignEachPageAndWaitsOnlyBrieflyForThat(t *testing.T) {
+	play(t, func(t *testing.T, n *network, b *book, member *Store) {
+		fsys := memfs.New()
+		chain := New(Config{
+			FS: fsys, DataDir: dataDir, Fetch: n.fetch, Logger: slog.New(slog.DiscardHandler), GathersSignatures: true,
+			Members: func() []string { return []string{"b", "c", "d"} },
+		})
+		ended := make(chan error)
+		go func() { ended <- chain.Run(t.Context()) }()
+		t.Cleanup(func() { check(t, <-ended) })
+		wantSigners := func(id page.ID, want ...string) {
+			t.Helper()
+			signatures, err := ReadSignatures(fsys.PowerCut(0, 1), dataDir)
+			check(t, err)
+			var got []string
+			for _, a := range signatures {
+				if a.Page == id {
+					got = append(got, string(a.Certificate))
+				}
+			}
+			if slices.Sort(got); !slices.Equal(got, want) {
+				t.Errorf("page %d is signed by %v, want %v", id.Height, got, want)
+			}
+		}
+		n.set(map[string]*Store{"b": member, "d": member})
+		for i := range uint64(20) {
+			chain.Note(b.write(member, i == 0, 10))
+			synctest.Wait()
+			wantBooked(t, chain, i+1)
+			wantSigners(b.last, "b", "d")
+		}
+
+		n.set(map[string]*Store{"b": member})
+		chain.Note(b.write(member, false, 10))
+		synctest.Wait()
+		wantBooked(t, chain, 20)
+		time.Sleep(leastPatience + time.Millisecond)
+		wantBooked(t, chain, 21)
+		wantSigners(b.last)
+
+		n.set(map[string]*Store{"b": member, "c": member})
+		time.Sleep(mostPatience + scrubInterval)
+		wantSigners(b.last, "b", "c")
+		n.set(map[string]*Store{"c": member, "d": member})
+		time.Sleep(signaturesLast + scrubInterval)
+		wantSigners(b.last, "c", "d")
+	})
+}

@@ -89,7 +89,8 @@ func (s *Store) await(height uint64) {
 // A fetcher gets the pages that a Store lacks.
 type fetcher struct {
 	*Store
-	patience time.Duration
+	patience   time.Duration
+	signatures *signatureKeeper
 }
 
 // askMembers asks the members in turn for the page of the latest Mark, first the one that has told of it. It stops early for
@@ -99,8 +100,9 @@ func (f *fetcher) askMembers(ctx context.Context) (isSupplied bool, err error) {
 	members := f.Members()
 	first := max(0, slices.Index(members, mark.From))
 	f.patience = min(max(2*f.patience, leastPatience), mostPatience)
+	awaitSignatures := f.signatures.begin(ctx, mark.Page)
 	for _, member := range slices.Concat(members[first:], members[:first]) {
-		if err := f.ask(ctx, member, mark.Page.Height); err != nil {
+		if err := f.ask(ctx, member, mark.Page.Height, awaitSignatures); err != nil {
 			return false, err
 		}
 		if f.Last().Height >= mark.Page.Height {
@@ -123,15 +125,15 @@ func (s *Store) hasLost() bool {
 	return s.isLost
 }
 
-// ask stores what one member has. Its error is a failure of the disk.
-func (f *fetcher) ask(ctx context.Context, member string, through uint64) (diskErr error) {
+// ask stores what one member has up to a page, each after a call of await. Its error is a failure of the disk.
+func (f *fetcher) ask(ctx context.Context, member string, through uint64, await func()) (diskErr error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer := time.AfterFunc(f.patience, cancel)
 	defer timer.Stop()
 	argument := protobuf.Encode(&protocol.WantPages{After: f.Last().Height, Through: through})
 	err := f.Fetch(ctx, member, protocol.CashbookPages, argument, func(in *bufio.Reader) error {
-		for diskErr == nil {
+		for diskErr == nil && f.Last().Height < through {
 			if _, err := in.Peek(1); err != nil {
 				return err
 			}
@@ -140,6 +142,7 @@ func (f *fetcher) ask(ctx context.Context, member string, through uint64) (diskE
 			if err != nil {
 				return err
 			}
+			await()
 			diskErr = f.add(p)
 		}
 		return nil

@@ -3,6 +3,7 @@ package whole
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -99,6 +100,13 @@ func (w *world) recover(wantsSuccessor bool) {
 		arguments = append(arguments, "--successor")
 	}
 	plan, err := w.run(append([]string{"recover", "plan"}, arguments...)...)
+	if alone := loneSigner.FindAllStringSubmatch(fmt.Sprint(plan, err), -1); alone != nil { // No member's key is stolen here.
+		w.judge.counts["recoveries that trusted one member's page"]++
+		for _, match := range alone {
+			arguments = append(arguments, "--trust-pages", match[1])
+		}
+		plan, err = w.run(append([]string{"recover", "plan"}, arguments...)...)
+	}
 	_, advice, _ := strings.Cut(plan, "To accept this")
 	if strings.Contains(advice, "--lose-chain-blocks") {
 		w.undidBlocksAt = w.now()
@@ -117,6 +125,9 @@ func (w *world) recover(wantsSuccessor bool) {
 	}
 	w.install(out)
 }
+
+// loneSigner matches the ID of a certificate that has signed the newest page alone.
+var loneSigner = regexp.MustCompile(`([0-9a-f]{24}), up to block \d+: it is of \S+, and no other member`)
 
 // install gives the nodes what keelhaul recover has written.
 func (w *world) install(out string) {
