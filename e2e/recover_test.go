@@ -13,12 +13,15 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -136,6 +139,42 @@ func TestARolledBackNetworkStaysDownAndItsSuccessorsPayOldReceiptsOnce(t *testin
 	g.checkHonored(t, early, kept, fresh, g.promise(t, bundle(alice.nextTx(ferrow))))
 	checkOutsidersAgree(t, second, g)
 	stop()
+}
+
+// TestASuccessorPaysALateClaimFromItsPredecessorsDisk claims a hidden receipt whose window had closed before the recovery.
+// Guarantees: G37.
+func TestASuccessorPaysALateClaimFromItsPredecessorsDisk(t *testing.T) {
+	t.Parallel()
+	dir, port := harness.Reserve(t)
+	network, err := devnet.Up(t.Context(), devnet.Options{Dir: dir, Port: port, Binary: harness.Binary, Genesis: func(g *genesis.Genesis) {
+		g.Chains, g.SlotMs, g.SettlementBlockMs, g.GraceBlocks, g.ClaimWindow = g.Chains[:2], 600, 100, 60, 20
+	}})
+	check(t, err)
+	t.Cleanup(func() { check(t, network.Stop()) })
+	g := connect(t, network.Config.Of(config.Gateway)[0].URL())
+	alice := g.newAccount()
+	kept := g.promise(t, bundle(alice.nextTx(ferrow)))
+	g.checkHonored(t, kept)
+	hidden := fileOf(t, harness.HiddenLike(t, dir, kept, 7))
+	end := kept.Promise.Deadline + rules.LookbackBlocks(network.Config.Genesis)
+	for deadline := time.Now().Add(3 * time.Minute); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		var latest struct{ SettlementBlock hexutil.Uint64 }
+		if jsonrpc.Call(t.Context(), g.url, &latest, "keelhaul_getVerdicts", "latest") == nil && uint64(latest.SettlementBlock) > end {
+			break
+		}
+	}
+	check(t, network.Stop())
+
+	succeeds(t, "recover", "apply", "--dir", dir, "--successor", "--lose-chain-blocks")
+	g, _ = resume(t, dir, port)
+	archive := filepath.Join(devnet.DataDir(dir, "")+".before-recovery-1", "oracle-1")
+	fails(t, "an archive of the predecessor", "claim", "--dir", dir, hidden)
+	fails(t, "claim_expired", "claim", "--dir", dir, "--archive", archive, fileOf(t, kept))
+	fails(t, "holds no record", "claim", "--dir", dir, "--archive", t.TempDir(), hidden)
+	for range 2 {
+		succeeds(t, "claim", "--dir", dir, "--archive", archive, hidden)
+		equal(t, "what was paid", g.paidTo(t, alice), kept.Promise.Penalty.Dec())
+	}
 }
 
 // checkOutsidersAgree checks that a replay and an oracle with only public files reach a successor's digest.

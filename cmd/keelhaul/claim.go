@@ -14,7 +14,7 @@ import (
 type claimCmd struct {
 	receiptArg
 	JSON    bool   `help:"Print the result as JSON: {promiseHash}."`
-	Archive string `placeholder:"URL" help:"An archive oracle of your own, for an old receipt whose blocks the network's nodes have pruned."`
+	Archive string `placeholder:"URL" help:"An archive oracle of your own, for an old receipt whose blocks the network's nodes have pruned. For a predecessor's receipt, name the data directory of its stopped archive."`
 	nodeFlags
 }
 
@@ -23,9 +23,12 @@ func (c *claimCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Archive == "" {
+	switch info, notThere := os.Stat(c.Archive); {
+	case c.Archive == "":
 		err = record.Claim(ctx, receipt)
-	} else {
+	case notThere == nil && info.IsDir():
+		err = c.claimFromDirectory(ctx, receipt)
+	default:
 		err = record.ClaimWithArchive(ctx, receipt, client.NewRecord(c.Archive))
 	}
 	if err != nil {

@@ -81,6 +81,8 @@ type Estate struct {
 	Unexplained []ledger.Account `rlp:"optional"`
 	// Skipped has the promises that an override had lost, and that could still be claimed at the end.
 	Skipped []SkippedSpan `rlp:"optional"`
+	// Tree is that of the predecessor's surviving record, for late claims. It is nil unless release 7 has made the recovery.
+	Tree *Tree `rlp:"optional,nil"`
 }
 
 // A SkippedSpan stands for the promises with those numbers, and with a deadline from FirstDeadline on.

@@ -2,13 +2,16 @@ package recovery
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func TestAnOverridesWindowStaysOpenInASuccessorForAKeyThatTheFundLimits(t *testing.T) {
@@ -30,6 +33,47 @@ func TestAnOverridesWindowStaysOpenInASuccessorForAKeyThatTheFundLimits(t *testi
 		successor.EndBlock(w.ClaimOf(lost), w.ClaimOf(backdated))
 	}
 	if got := successor.Paid.Uint64(); got != 3 {
+		t.Errorf("the successor has paid %d wei", got)
+	}
+}
+
+// Each receipt's window has closed long before the predecessor's end.
+// Guarantees: G37.
+func TestASuccessorPaysExactlyTheLateClaimsThatItsPredecessorWouldHave(t *testing.T) {
+	w := newWorld(t, members...)
+	w.putKey(rulestest.SignerKey)
+	var stated []*promise.Promise
+	for p := range w.Blocks[2].Promises {
+		stated = append(stated, new(*p))
+		stated[len(stated)-1].Legs = slices.Clone(p.Legs)
+	}
+	kept, paid := stated[0], stated[1]
+	hidden, neverSealed := w.Promise(7, kept.Deadline, w.Leg(rulestest.Ferrow, 3, 0, 3)), w.Promise(9, kept.Deadline, w.Leg(rulestest.Quay, 1, 0, 4))
+	hidden.Sequence, neverSealed.Sequence = kept.Sequence, kept.Sequence
+	w.EndBlocksUntil(w.Height + 3*rules.LookbackBlocks(w.Config))
+	excerpt, err := w.Store.Excerpt(record.PositionOf(&kept.Legs[0]), w.Height)
+	w.must(err)
+	forged := *excerpt
+	forged.Leaf.Height += 10
+	claim := func(p *promise.Promise, excerpts ...record.Excerpt) *record.Action {
+		a := w.ClaimOf(p)
+		a.Excerpts = excerpts
+		return a
+	}
+	putWholeRecord(w)
+	w.putFerrow(height)
+	w.must(w.recover(consent))
+	successor := rulestest.NewGame(t, w.network().Genesis, t.TempDir())
+	successor.EndBlock()
+	before := successor.Paid.Uint64()
+	if successor.EndBlock(claim(hidden)); successor.Paid.Uint64() != before {
+		t.Error("a claim is paid that nothing shows to be broken")
+	}
+	for range 2 {
+		successor.EndBlock(claim(kept, *excerpt), claim(kept, forged), claim(paid, *excerpt), claim(hidden, *excerpt), claim(neverSealed))
+		successor.EndBlocksUntil(successor.Height + 30)
+	}
+	if got := successor.Paid.Uint64() - before; got != 7+9 {
 		t.Errorf("the successor has paid %d wei", got)
 	}
 }

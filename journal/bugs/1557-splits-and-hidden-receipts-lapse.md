@@ -19,9 +19,14 @@
   before. `TestLateClaimsPayExactlyTheBrokenPromisesThatWereNotPaid`, `TestASplitIsPaidOnceLongAfterItsWindow`,
   `TestOldReceiptsAndSplitsArePaidFromAnArchive`, `TestASplitAcrossAnOverrideIsPaidOnce`,
   `TestAReceiptWhoseNumberTheRecordHasNotReachedDoesNotLapse`, `TestASplitOnAQuietChainDoesNotLapseBeforeItCanBeReported`
+- **In a successor:** Release 6 ended all late claims there: in one run, 39 hidden, broken receipts got `claim_expired`. The proof below had covered that, but shows
+  only that the payment needs a bound. A successor now inherits the peaks of its predecessor's tree, and takes such claims while it takes other old receipts, of the
+  keys that the fund does not limit. No node of an ended network can run, so `keelhaul claim --archive` also reads the excerpts from a data directory. It does not bridge an archive's gaps. To inherit the
+  blocks instead would take 8 bytes for each leg that was ever promised. `TestASuccessorPaysExactlyTheLateClaimsThatItsPredecessorWouldHave` and
+  `TestASuccessorPaysALateClaimFromItsPredecessorsDisk` show it. A predecessor's splits still end with it.
 - **Limit:** Four cases remain, and in each the record is the same as in one that must not be paid.
   1. No node has the blocks. A kept promise and a broken one then leave the same state.
-  2. The key is retired, or is a predecessor's. Its thief can sign the very same receipt, and could then drain every deposit for ever.
+  2. The key is retired, or is a predecessor's that the fund limits, or whose successor's window has closed. Its thief can sign the very same receipt, and could then drain every deposit for ever.
   3. Across an override, no missing leg's nonce is spent. The record has only hashes, and a sender can sign one leg twice. So a
      bundle that landed whole can be shown with a leg whose hash is nowhere.
   4. Splits without a statement have reached their limit. A chain that fills a position itself posts the same block as one that

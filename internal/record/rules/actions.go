@@ -69,6 +69,10 @@ func (e *evidence) checkAnyClaim(a *record.Action) (by issuer, shownMissed uint1
 	}
 	if done, err = e.checkClaim(by, a.Claim); err != nil && by == thisNetwork && e.Tree != nil {
 		shownMissed, err = e.checkLateClaim(a)
+	} else if by != thisNetwork && errors.Is(err, refusal.ClaimExpired) {
+		if shownMissed = e.shownMissedInEstate(by, a); shownMissed != 0 {
+			err = nil
+		}
 	}
 	return by, shownMissed, done, err
 }

@@ -302,7 +302,7 @@ func (s *State) isDue(t *trackedPromise) bool {
 		return s.due(t.Promise.Deadline, t.Promise.Legs)
 	}
 	isAwaited := func(leg promise.Leg) bool { return s.isCarried(issuer(len(s.estates)), &leg) && !s.final(&leg) }
-	return s.Height >= s.lookback || !slices.ContainsFunc(t.Promise.Legs, isAwaited)
+	return t.shownMissed != 0 || s.Height >= s.lookback || !slices.ContainsFunc(t.Promise.Legs, isAwaited)
 }
 
 // missedOf is missed for a tracked promise, which may be a predecessor's, or have been claimed late.

@@ -71,6 +71,7 @@ func (s *State) OldSigners(drawn ...common.Address) (signers []genesis.OldSigner
 func (s *State) Bequeath(remains *Remains) (*record.Inheritance, error) {
 	b := &bequest{State: s, remains: remains, open: map[promise.Sequence]bool{}, broken: map[common.Hash]record.Verdict{}}
 	b.estate = record.Estate{Height: max(s.Height, remains.Height), Fund: remains.Fund, Chains: make([]record.ChainEvidence, len(s.Chains))}
+	b.estate.Tree = s.Tree
 	if err := b.addLedger(); err != nil {
 		return nil, err
 	}

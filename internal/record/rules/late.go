@@ -57,8 +57,12 @@ func (a *blockApplier) growTree(before []record.Reach) {
 
 // leafOf returns the leaf that shows a subject, or nil if the action has no valid excerpt of it.
 func (s *State) leafOf(a *record.Action, subject record.Subject) *record.Leaf {
+	return leafIn(s.Tree, a, subject)
+}
+
+func leafIn(tree *record.Tree, a *record.Action, subject record.Subject) *record.Leaf {
 	for i := range a.Excerpts {
-		if e := &a.Excerpts[i]; e.Leaf.Shows(subject) && s.Tree.Has(e) {
+		if e := &a.Excerpts[i]; e.Leaf.Shows(subject) && tree.Has(e) {
 			return &e.Leaf
 		}
 	}
@@ -97,6 +101,24 @@ func (e *evidence) checkLateClaim(a *record.Action) (missed uint16, err error) {
 		return 0, expired("every leg was kept, so nothing is owed")
 	}
 	return missed, nil
+}
+
+// shownMissedInEstate is checkLateClaim for a predecessor's unpaid promise. It returns the legs that the claim's excerpts, or the
+// inheritance, prove to have been missed there. As for any closed window, its key must be trusted.
+func (e *evidence) shownMissedInEstate(by issuer, a *record.Action) (missed uint16) {
+	p, estate := &a.Claim.Promise, &e.estates[by-1]
+	if estate.Tree == nil || p.Deadline < estate.Tree.First || e.now > e.genesis.Succession.ClaimsUntil || !e.isTrusted(by, a.Claim) {
+		return 0
+	}
+	for i := range p.Legs {
+		leg := &p.Legs[i]
+		leaf, c := leafIn(estate.Tree, a, record.PositionOf(leg)), e.evidenceOf(estate, leg)
+		isShown := leaf != nil && !isKept(leg, leaf.Positions.At(leg.Position), leaf.Height, p.Deadline)
+		if isShown || c != nil && c.WasLate(leg.BlockNumber, p.Deadline) {
+			missed |= 1 << i
+		}
+	}
+	return missed
 }
 
 // isStated reports whether the history has a promise's statement, however old that is. No rule may ask this.

@@ -221,7 +221,8 @@ func (e *evidence) checkOldInTime(by issuer, p *promise.Promise) error {
 		return refusal.ClaimExpired.Because("the window for a predecessor's receipts closed with settlement block %d", last)
 	}
 	if estate := &e.estates[by-1]; len(estate.Chains) == 0 || e.lastClaimBlock(p.Deadline) <= estate.Height {
-		return refusal.ClaimExpired.Because("the window of promise %d closed before this network began", p.Sequence)
+		return refusal.ClaimExpired.Because("the window of promise %d closed before this network began; if it broke unpaid, "+
+			"claim it with excerpts from an archive of the predecessor", p.Sequence)
 	}
 	return nil
 }
