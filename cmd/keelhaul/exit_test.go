@@ -81,31 +81,45 @@ func TestALeavingChainMovesWhatItsOwnersReallyHave(t *testing.T) {
 	}
 }
 
-// The first address is unchanged, and the second has begun to spend since the follower's block, which the chain has pruned.
+// The chain has pruned the follower's block. Only the second address differs from case to case.
 func TestALeavingChainIsReadAlthoughItsStateIsPrunedMeanwhile(t *testing.T) {
-	status := exitStatus{Supply: hexutil.U256{207}}
-	e := newExit(t, status)
-	atBlock200 := func(answers ...string) jsonrpc.Method {
-		return func(_ context.Context, p jsonrpc.Params) (any, error) {
-			var address common.Address
-			var block hexutil.Uint64
-			if err := p.Bind(&address, &block); err != nil || block != 200 {
-				return nil, refusal.Pruned.Because("the state after block %d", block)
-			}
-			return answers[address[0]-1], nil
+	for name, c := range map[string]struct {
+		code     string
+		isClosed bool
+		moved    uint64
+	}{
+		"it has begun to spend on the open chain":    {"0x", false, 200},
+		"it is a contract that has paid all out":     {"0x00", false, 100},
+		"the same on the closed chain":               {"0x00", true, 100},
+		"its creation has paid all out, and no code": {"0x", true, 100},
+	} {
+		status := exitStatus{Supply: hexutil.U256{c.moved + 7}}
+		e := newExit(t, status)
+		if c.isClosed {
+			e.Genesis.Chains[0].ClosedAt = 1
 		}
-	}
-	server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
-		"eth_getBlockByNumber":    func(context.Context, jsonrpc.Params) (any, error) { return map[string]string{"number": "0xc8"}, nil },
-		"eth_getBalance":          atBlock200("0x64", "0x5", "0x7"),
-		"eth_getCode":             atBlock200("0x", "0x", "0x00"),
-		"eth_getTransactionCount": atBlock200("0x0", "0x1", "0x1"),
-	}))
-	defer server.Close()
-	e.gateways, e.mayAbandon = []string{server.URL}, uint256.Int{7}
-	due, err := e.balances(t.Context(), &status)
-	if err != nil || len(due) != 2 || due[0].Balance.Uint64() != 100 || due[1].Balance.Uint64() != 100 {
-		t.Errorf("got %v, %v", due, err)
+		atBlock200 := func(answers ...string) jsonrpc.Method {
+			return func(_ context.Context, p jsonrpc.Params) (any, error) {
+				var address common.Address
+				var block hexutil.Uint64
+				if err := p.Bind(&address, &block); err != nil || block != 200 {
+					return nil, refusal.Pruned.Because("the state after block %d", block)
+				}
+				return answers[address[0]-1], nil
+			}
+		}
+		server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+			"eth_getBlockByNumber":    func(context.Context, jsonrpc.Params) (any, error) { return map[string]string{"number": "0xc8"}, nil },
+			"eth_getBalance":          atBlock200("0x64", "0x0", "0x7"),
+			"eth_getCode":             atBlock200("0x", c.code, "0x00"),
+			"eth_getTransactionCount": atBlock200("0x0", "0x1", "0x1"),
+		}))
+		defer server.Close()
+		e.gateways, e.mayAbandon = []string{server.URL}, uint256.Int{7}
+		due, err := e.balances(t.Context(), &status)
+		if err != nil || 100*len(due) != int(c.moved) || due[0].Balance.Uint64() != 100 {
+			t.Errorf("%s: got %v, %v", name, due, err)
+		}
 	}
 }
 

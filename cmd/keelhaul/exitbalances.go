@@ -125,18 +125,22 @@ func (e *chainExit) evmBalance(ctx context.Context, a ledger.Account) (owned, lo
 	if e.follower.Account(a.Address).Nonce > 0 { // It has signed a transaction.
 		return a.Balance, locked, nil
 	}
+	err = e.read(ctx, (*hexutil.U256)(&owned), "eth_getBalance", a.Address)
+	// The figures of an open chain only decide whether it closes, and may be from after the follower's block.
+	head, _ := e.follower.Head()
+	mayHaveSigned := e.chain(e.name).IsOpen() && e.readAt > head.Number && owned.Lt(&a.Balance)
 	var code hexutil.Bytes
-	if err = e.read(ctx, (*hexutil.U256)(&owned), "eth_getBalance", a.Address); err == nil && !owned.IsZero() {
+	if err == nil && (!owned.IsZero() || mayHaveSigned) {
 		err = e.read(ctx, &code, "eth_getCode", a.Address)
 	}
 	if len(code) > 0 {
 		return uint256.Int{}, owned, err
 	}
 	var nonce hexutil.Uint64
-	if head, _ := e.follower.Head(); err == nil && e.readAt > head.Number && owned.Lt(&a.Balance) {
+	if err == nil && mayHaveSigned {
 		err = e.read(ctx, &nonce, "eth_getTransactionCount", a.Address)
 	}
-	if nonce > 0 { // It has signed its first transaction since the follower's block.
+	if nonce > 0 {
 		return a.Balance, locked, err
 	}
 	if owned.Gt(&a.Balance) { // Only the follower's figure is checked against the record.
