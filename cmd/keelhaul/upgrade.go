@@ -62,6 +62,16 @@ func (s *settlementClient) checkAdvances(ctx context.Context) error {
 	if succession == nil {
 		return nil
 	}
+	var now struct {
+		Advance         hexutil.U256
+		SettlementBlock hexutil.Uint64
+	}
+	if err := s.call(ctx, &now, "keelhaul_getPayouts", s.Genesis.Operator); err != nil || uint64(now.SettlementBlock) > succession.ClaimsUntil {
+		return err
+	}
+	if err := s.LoadInheritance(); err != nil {
+		return err
+	}
 	inherited, err := record.DecodeInheritance(succession.Inheritance())
 	if err != nil || inherited.Transit == nil {
 		return err
@@ -71,11 +81,7 @@ func (s *settlementClient) checkAdvances(ctx context.Context) error {
 		if a.Advance.IsZero() {
 			continue
 		}
-		var now struct {
-			Advance         hexutil.U256
-			SettlementBlock hexutil.Uint64
-		}
-		if err := s.call(ctx, &now, "keelhaul_getPayouts", a.Address); err != nil || uint64(now.SettlementBlock) > succession.ClaimsUntil {
+		if err := s.call(ctx, &now, "keelhaul_getPayouts", a.Address); err != nil {
 			return err
 		}
 		sum.Add(&sum, (*uint256.Int)(&now.Advance))
