@@ -8,6 +8,8 @@
 package penalty
 
 import (
+	"math/bits"
+
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -82,6 +84,10 @@ func Sum(a, b uint256.Int) uint256.Int {
 
 // times multiplies, and saturates.
 func times(amount uint256.Int, factor uint64) uint256.Int {
+	if amount.IsUint64() { // The book asks this for every request, and the general product is several times slower.
+		high, low := bits.Mul64(amount.Uint64(), factor)
+		return uint256.Int{low, high}
+	}
 	if _, overflows := amount.MulOverflow(&amount, &uint256.Int{factor}); overflows {
 		amount.SetAllOne()
 	}
