@@ -62,7 +62,11 @@ func (g *gateway) server() *jsonrpc.Server {
 
 // promiseMethod implements keelhaul_promise.
 func (g *gateway) promiseMethod(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
-	call := g.newReusedCall()
+	var txs []*fastjson.Value
+	if len(params) > 0 {
+		txs = params[0].GetArray("txs")
+	}
+	call := g.newReusedCall(transactionBytes(txs))
 	call.request.TakesLess = true
 	rules := g.node.Net.Current()
 	if err := readPromiseRequest(rules, params, &call.request, &call.raw); err != nil {

@@ -189,11 +189,7 @@ func readTransactions(rules *genesis.Genesis, values []*fastjson.Value, txs []et
 	if len(values) > promise.MaxLegs {
 		return nil, refusal.TooLarge.Because("the request has %d transactions", len(values))
 	}
-	size := 0
-	for _, v := range values {
-		size += len(v.GetStringBytes()) / 2
-	}
-	txs, *buffer = slices.Grow(txs[:0], len(values))[:len(values)], slices.Grow(*buffer, size)
+	txs, *buffer = slices.Grow(txs[:0], len(values))[:len(values)], slices.Grow(*buffer, transactionBytes(values))
 	for i, v := range values {
 		raw, ok := jsonrpc.AppendBytes((*buffer)[len(*buffer):], v)
 		if !ok {
@@ -205,6 +201,14 @@ func readTransactions(rules *genesis.Genesis, values []*fastjson.Value, txs []et
 		}
 	}
 	return txs, nil
+}
+
+// transactionBytes returns at least the size of the transactions in a list of hex strings.
+func transactionBytes(values []*fastjson.Value) (size int) {
+	for _, v := range values {
+		size += len(v.GetStringBytes()) / 2
+	}
+	return size
 }
 
 // parseTransaction parses item i of a list into tx, and checks it against its chain's rules.

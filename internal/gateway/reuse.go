@@ -1,16 +1,15 @@
 package gateway
 
 import (
-	"sync"
-
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/gateway/pipeline"
+	"github.com/keelhaul/keelhaul/internal/platform/heap"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
-	// maxReusedBytes is the most memory for transactions that a reusedCall keeps. It keeps as much for their encoding.
-	maxReusedBytes = 16 << 10
+	// leastReusedBytes is the memory for transactions that the smallest reusedCall has. A call keeps about as much for their encoding.
+	leastReusedBytes = 2 << 10
 	// maxReusingBacklog is the backlog up to which calls reuse memory. The backlog counts only what a request needs, and
 	// what it reuses may be more.
 	maxReusingBacklog = 4096
@@ -27,14 +26,14 @@ type reusedCall struct {
 	receipt promise.Receipt
 }
 
-var reusedCalls = sync.Pool{New: func() any { return new(reusedCall) }}
+var reusedCalls heap.SizedPool[reusedCall]
 
-// newReusedCall returns a call that is zero, except for the capacity of its slices.
-func (g *gateway) newReusedCall() *reusedCall {
+// newReusedCall returns a call that is zero, except for the capacity of its slices. Its transactions have that many bytes.
+func (g *gateway) newReusedCall(bytes int) *reusedCall {
 	if g.pipeline.Backlog() > maxReusingBacklog {
 		return new(reusedCall)
 	}
-	return reusedCalls.Get().(*reusedCall)
+	return reusedCalls.Get(max(bytes, leastReusedBytes), func(size int) *reusedCall { return &reusedCall{raw: make([]byte, 0, size)} })
 }
 
 // AppendJSON encodes the call's receipt. The call itself is the result that the JSON-RPC server gets.
@@ -42,11 +41,8 @@ func (c *reusedCall) AppendJSON(b []byte) []byte { return c.receipt.AppendJSON(b
 
 // Release implements jsonrpc.Reusable.
 func (c *reusedCall) Release() {
-	if cap(c.raw) > maxReusedBytes {
-		return
-	}
 	clear(c.request.Txs)
 	c.pending.Reset()
 	c.request, c.raw = protocol.Request{Txs: c.request.Txs[:0]}, c.raw[:0]
-	reusedCalls.Put(c)
+	reusedCalls.Put(c, cap(c.raw))
 }

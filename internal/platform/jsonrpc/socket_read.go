@@ -9,12 +9,12 @@ import (
 	"log/slog"
 	"net"
 	"runtime/debug"
-	"slices"
 	"time"
 	"unicode/utf8"
 
 	"github.com/gobwas/ws"
 
+	"github.com/keelhaul/keelhaul/internal/platform/heap"
 	"github.com/keelhaul/keelhaul/internal/platform/poll"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
@@ -53,6 +53,39 @@ type input struct {
 	memory messageMemory
 	// deadline disconnects the client if it does not finish a message that is charged for memory.
 	deadline *time.Timer
+}
+
+// inputBuffers is apart from buffers, so that a socket never holds a large buffer that its client is not charged for.
+var inputBuffers heap.SizedPool[bytes.Buffer]
+
+// makeRoom lets the buffer take one read.
+func (in *input) makeRoom() {
+	if in.buffer.Len() == 0 {
+		in.buffer.Reset()
+	}
+	if in.buffer.Available() < readBytes {
+		in.moveBuffer()
+	}
+}
+
+// moveBuffer moves what is undecoded to the smallest buffer that also has room for a read. Nothing may point into the old one.
+func (in *input) moveBuffer() {
+	var undecoded []byte
+	if in.buffer != nil {
+		undecoded = in.buffer.Bytes()
+	}
+	moved := inputBuffers.Get(len(undecoded)+readBytes, func(size int) *bytes.Buffer { return bytes.NewBuffer(make([]byte, 0, size)) })
+	moved.Write(undecoded)
+	in.releaseBuffer()
+	in.buffer = moved
+}
+
+func (in *input) releaseBuffer() {
+	if in.buffer != nil {
+		in.buffer.Reset()
+		inputBuffers.Put(in.buffer, in.buffer.Cap())
+		in.buffer = nil
+	}
 }
 
 // readUntilEnd is the socket's reading goroutine. It reads until no more has arrived, hands the socket to the poller,
@@ -261,7 +294,7 @@ func (k *socket) dispatchMessage(onPoller bool) (err error) {
 	in.complete = false
 	if in.deadline != nil {
 		in.deadline = nil
-		in.buffer = bytes.NewBuffer(slices.Clone(in.buffer.Bytes())) // The large buffer is no longer charged.
+		in.moveBuffer() // The large buffer is no longer charged.
 	}
 	in.memory.release()
 	return nil
@@ -271,7 +304,7 @@ func (k *socket) dispatchMessage(onPoller bool) (err error) {
 func (k *socket) readMore(onPoller bool) error {
 	in := &k.input
 	if in.buffer == nil {
-		in.buffer = buffers.Get().(*bytes.Buffer)
+		in.moveBuffer()
 	}
 	// The buffer holds no whole WebSocket frame, so all the input belongs to one message.
 	size := int64(in.buffer.Len() + len(in.message))
@@ -287,7 +320,7 @@ func (k *socket) readMore(onPoller bool) error {
 		in.deadline = time.AfterFunc(messageTimeout, k.disconnect)
 	}
 
-	in.buffer.Grow(readBytes)
+	in.makeRoom()
 	unused := in.buffer.AvailableBuffer()[:readBytes]
 	n, err := k.conn.Read(unused)
 	in.buffer.Write(unused[:n])
@@ -295,8 +328,7 @@ func (k *socket) readMore(onPoller bool) error {
 		return nil // If there was also an error, the next read returns it again.
 	}
 	if in.buffer.Len() == 0 && in.deadline == nil {
-		releaseBuffer(in.buffer)
-		in.buffer = nil
+		in.releaseBuffer()
 	}
 	return err
 }

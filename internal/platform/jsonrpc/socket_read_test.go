@@ -87,7 +87,7 @@ func (s *script) frames() (frames []ws.Frame) {
 }
 
 // scripted returns a socket that reads those pieces, and whose only method is named echo.
-func scripted(t *testing.T, method Ordered, pieces ...[]byte) (*socket, *script) {
+func scripted(t testing.TB, method Ordered, pieces ...[]byte) (*socket, *script) {
 	conn := &script{pieces: pieces}
 	ctx, cancel := context.WithCancel(t.Context())
 	k := &socket{conn: conn, tcp: poll.NewConn(nil), disconnect: cancel, handOver: make(chan struct{}, 1)}
@@ -354,5 +354,22 @@ func TestThePollerLeavesAllButSmallOrderedCallsToTheGoroutine(t *testing.T) {
 	k.readOnPoller()
 	if len(k.handOver) == 0 || len(conn.frames()) > maxPollerSteps/2 {
 		t.Error("the poller kept many messages")
+	}
+}
+
+// BenchmarkReadAMessage takes a call from a socket to its method.
+func BenchmarkReadAMessage(b *testing.B) {
+	for _, size := range []int{1200, 40_000, 250_000} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			k, conn := scripted(b, func(context.Context, []*fastjson.Value) (Start, error) { return func(Reply) {}, nil })
+			frame := textFrame(echoCall(1, strings.Repeat("a", size)))
+			b.ReportAllocs()
+			for b.Loop() {
+				conn.pieces = [][]byte{frame}
+				for k.step(false) == nil {
+				}
+				k.unwritten.Store(0)
+			}
+		})
 	}
 }
