@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
 )
@@ -275,5 +276,19 @@ func TestATransactionWithABlobIsRefusedForItsType(t *testing.T) {
 	raw := append([]byte{types.BlobTxType}, make([]byte, ethtx.MaxBytes)...)
 	if _, err := ethtx.Decode(raw); !errors.Is(err, refusal.Malformed) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// BenchmarkRecoverInParallel has a bundle of 16 very large transactions, with their hints.
+func BenchmarkRecoverInParallel(b *testing.B) {
+	raw := txtest.Raw(txtest.Transfer(1, 0, func(tx *types.DynamicFeeTx) { tx.Data = make([]byte, 128_000) }))
+	txs, errs := make([]*ethtx.Tx, 16), make([]error, 16)
+	for i := range txs {
+		tx, _ := ethtx.Decode(raw)
+		txs[i], tx.Hint = &tx, new(ethtx.Hint)
+	}
+	ethtx.RecoverAll(txs, errs)
+	for b.Loop() {
+		ethtx.RecoverInParallel(txs, errs)
 	}
 }

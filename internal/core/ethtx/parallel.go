@@ -7,15 +7,21 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/batchcrypto/secp256k1"
 )
 
+// ShareBytes is how many bytes of transactions take about half a millisecond to hash.
+const ShareBytes = 128 << 10
+
 // RecoverInParallel does what RecoverAll does, on several cores. It uses only as many cores as get a quarter to a half
 // of a millisecond of work each.
 func RecoverInParallel(txs []*Tx, errs []error) {
 	sizes := secp256k1.BackendBatchSizes()
+	share, bytes := sizes.Share, 1
 	if len(txs) > 0 && txs[0].Hint.isGiven() {
-		RecoverInShares(txs, errs, sizes.ConfirmedShare)
-	} else {
-		RecoverInShares(txs, errs, sizes.Share)
+		share = sizes.ConfirmedShare
 	}
+	for _, tx := range txs {
+		bytes += len(tx.Raw)
+	}
+	RecoverInShares(txs, errs, min(share, max(1, len(txs)*ShareBytes/bytes)))
 }
 
 // RecoverInShares does what RecoverAll does, on as many cores as get at least leastShare transactions each.
