@@ -8,6 +8,8 @@ type Grant struct {
 	Units uint64 `pb:"1"`
 	// IsFlooded says that the gateways are offered more than the leader can serve.
 	IsFlooded bool `pb:"2"`
+	// BacklogUnits, unless it is 0, is the size beyond which the gateway should let its unanswered requests grow no further.
+	BacklogUnits uint64 `pb:"3"`
 }
 
 // A Load is a gateway's report of its load.

@@ -283,3 +283,26 @@ func TestGrantsAreWholeAgainAfterAFlood(t *testing.T) {
 		}
 	})
 }
+
+// TestNoAnswerTakesSecondsAsAFloodBegins shows bug 4104.
+// Guarantees: G16.
+func TestNoAnswerTakesSecondsAsAFloodBegins(t *testing.T) {
+	onEachMachine(t, func(t *testing.T, m *loadModel, on machine) {
+		m.run(time.Second, m.percent(50))
+		many, busy := m.percent(270), m.crowd(6, 6, 1, machineCapacity/20)
+		m.run(3*time.Second, many, busy)
+		if wait, late := max(many.longestWait, busy.longestWait), many.failedLate+busy.failedLate; wait > 1300*ms+2*on.distance || late > 0 {
+			t.Errorf("an answer takes %v, and %d are refused late", wait, late)
+		}
+	})
+}
+
+// Guarantees: G16.
+func TestABurstIsNotShedWhereTheCapacityIsUnknown(t *testing.T) {
+	onEachMachine(t, func(_ *testing.T, m *loadModel, _ machine) {
+		m.run(time.Second, m.percent(2))
+		burst := m.percent(300)
+		m.run(250*ms, burst)
+		m.wantServed("in a burst", burst, time.Second)
+	})
+}

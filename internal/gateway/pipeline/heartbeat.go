@@ -40,6 +40,7 @@ func (q *Pipeline) Hear(now time.Time, m *protocol.Heartbeat) {
 	for _, chainID := range restarting {
 		q.restartingAt[chainID] = now
 	}
+	q.waiting.heed(m.Grant)
 	if m.IsOutbid {
 		q.waiting.excuse(now)
 	}

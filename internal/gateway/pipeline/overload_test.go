@@ -282,6 +282,9 @@ func (m *loadModel) heartbeat(to *modelGateway) any {
 func (g *modelGateway) step(now time.Time) {
 	for ; len(g.inbox) > 0 && !now.Before(g.inbox[0].due); g.inbox = g.inbox[1:] {
 		g.Receive(now, "a", g.inbox[0].message)
+		if heartbeat, ok := g.inbox[0].message.(*protocol.Heartbeat); ok {
+			g.waiting.heed(heartbeat.Grant)
+		}
 	}
 	if g.model.isOutbid {
 		g.waiting.standing.excuse(now)

@@ -28,6 +28,8 @@ type standing struct {
 	// burst is the size to which the backlog may grow. ceiling is the size that it reached, less what it has had to shrink.
 	burst   int64
 	ceiling float64
+	// limit is the leader's protocol.Grant.BacklogUnits. In a steep flood it ends the growth early, so that no request waits for seconds.
+	limit int64
 	// refusedAt is when a request was last refused, and heldAt when a long queue last waited for the leader.
 	refusedAt, heldAt time.Time
 	// firstExcusedAt and excusedAt are when the leader first and last excused this backlog, with protocol.Heartbeat.IsOutbid.
@@ -38,7 +40,7 @@ type standing struct {
 // it, or if it is so only between two waves.
 func (s *standing) restartIfCalm(now time.Time, backlog int64) {
 	if !s.isRefusing(now) && now.Sub(s.heldAt) > burstTime {
-		*s = standing{since: now, answeredAt: now, burst: backlog}
+		*s = standing{since: now, answeredAt: now, burst: backlog, limit: s.limit}
 	}
 }
 
@@ -95,11 +97,15 @@ func (s *standing) answer(now time.Time, units int64) {
 }
 
 func (s *standing) allowedBacklog(now time.Time) int64 {
+	limit := int64(MaxBacklog)
+	if s.limit > 0 && now.Sub(s.excusedAt) > burstTime {
+		limit = max(s.limit, int64(s.ceiling))
+	}
 	switch age := s.age(now); {
 	case age < burstTime:
-		return MaxBacklog
+		return limit
 	case age < growthTime:
-		return s.burst
+		return min(s.burst, limit)
 	}
 	return int64(s.ceiling)
 }

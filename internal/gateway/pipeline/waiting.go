@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
@@ -69,6 +70,11 @@ func (w *waitingRequests) isLong() bool { return w.units > reserveUnits }
 
 // countAhead records that units have left for the Forwarder. It is negative for those that left the queue, and went elsewhere.
 func (w *waitingRequests) countAhead(units int64) { w.unitsAhead += units }
+
+// heed is given each grant of the leader.
+func (w *waitingRequests) heed(grant protocol.Grant) {
+	w.standing.limit = int64(min(grant.BacklogUnits, MaxBacklog))
+}
 
 // excuse records that the queue stands behind a leader which is about to make way.
 func (w *waitingRequests) excuse(now time.Time) { w.standing.excuse(now) }

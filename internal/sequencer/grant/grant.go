@@ -24,6 +24,8 @@ const (
 	wholeSpan, leastWholeUnits = 300 * time.Millisecond, 4096
 	// A span has shortQueue, and half of the mean distance, to spare. A distance counts as at least shortQueue.
 	shortQueue = 12 * time.Millisecond
+	// backlogSpan is the longest queue that a flood may make. A burst of three times the capacity for 300 ms still fits.
+	backlogSpan = 750 * time.Millisecond
 	// extraUnits are added to every grant, so that none can dwindle to nothing.
 	extraUnits = 128
 	// A gateway that is offered less than the busiest may have up to maxWeight times the share of that one.
@@ -142,7 +144,11 @@ func (g *Granter) Review(now time.Time, leads bool) {
 		case to.offered < to.share: // It is not the cause, and makes no queue.
 			units *= 2
 		}
+		before := to.grant
 		to.grant = protocol.Grant{Units: min(units, protocol.MaxGrantUnits), IsFlooded: g.pace.isFlooded}
+		if isRateKnown := now.Sub(g.pace.calmAt) > rateMemory; g.pace.isFlooded && isRateKnown {
+			to.grant.BacklogUnits = max(before.BacklogUnits, unitsIn(backlogSpan+2*to.distance+g.pace.slack(), to.share))
+		}
 	}
 }
 

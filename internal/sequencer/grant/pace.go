@@ -30,6 +30,8 @@ type pace struct {
 	// excess is the work by which the offers have outrun floodFactor times the rate. It keeps noise from beginning or ending a flood.
 	excess    time.Duration
 	isFlooded bool
+	// calmAt is when the load was last no flood.
+	calmAt time.Time
 }
 
 // measure reports whether anything has been answered since its last call.
@@ -52,6 +54,9 @@ func (p *pace) measure(now time.Time, t totals, last *probe) bool {
 		}
 	}
 	p.judge(p.offered*counted.Seconds()/passed.Seconds(), counted, t)
+	if !p.isFlooded {
+		p.calmAt = now
+	}
 	p.measuredAt, p.offered, p.answered = now, 0, 0
 	return true
 }
