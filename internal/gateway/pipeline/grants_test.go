@@ -291,7 +291,7 @@ func TestNoAnswerTakesSecondsAsAFloodBegins(t *testing.T) {
 		m.run(time.Second, m.percent(50))
 		many, busy := m.percent(270), m.crowd(6, 6, 1, machineCapacity/20)
 		m.run(3*time.Second, many, busy)
-		if wait, late := max(many.longestWait, busy.longestWait), many.failedLate+busy.failedLate; wait > 1300*ms+2*on.distance || late > 0 {
+		if wait, late := max(many.longestWait, busy.longestWait), many.failedLate+busy.failedLate; wait > time.Second+4*on.distance+3*on.jitter || late > 0 {
 			t.Errorf("an answer takes %v, and %d are refused late", wait, late)
 		}
 	})

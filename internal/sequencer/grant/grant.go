@@ -25,7 +25,7 @@ const (
 	// A span has shortQueue, and half of the mean distance, to spare. A distance counts as at least shortQueue.
 	shortQueue = 12 * time.Millisecond
 	// backlogSpan is the longest queue that a flood may make. A burst of three times the capacity for 300 ms still fits.
-	backlogSpan = 750 * time.Millisecond
+	backlogSpan = 700 * time.Millisecond
 	// extraUnits are added to every grant, so that none can dwindle to nothing.
 	extraUnits = 128
 	// A gateway that is offered less than the busiest may have up to maxWeight times the share of that one.
@@ -146,8 +146,8 @@ func (g *Granter) Review(now time.Time, leads bool) {
 		}
 		before := to.grant
 		to.grant = protocol.Grant{Units: min(units, protocol.MaxGrantUnits), IsFlooded: g.pace.isFlooded}
-		if isRateKnown := now.Sub(g.pace.calmAt) > rateMemory; g.pace.isFlooded && isRateKnown {
-			to.grant.BacklogUnits = max(before.BacklogUnits, unitsIn(backlogSpan+2*to.distance+g.pace.slack(), to.share))
+		if isRateKnown := now.Sub(g.pace.calmAt) > 2*rateMemory; g.pace.isFlooded && isRateKnown {
+			to.grant.BacklogUnits = max(before.BacklogUnits, unitsIn(backlogSpan+to.distance, to.share))
 		}
 	}
 }
