@@ -49,7 +49,7 @@ var (
 	// views are what those stages know of the book and of the other nodes.
 	views = inSequencer("timing", "book", "load", "epochs", "settle", "chains")
 	// guards watch a sequencer from beside the path.
-	guards = inSequencer("witnesses", "offer")
+	guards = inSequencer("witnesses", "offer", "grant")
 
 	// logStorage and logRules are the packages on which a replica of package raftlog stands.
 	logStorage = set{"internal/platform/raftlog/storage"}

@@ -34,6 +34,7 @@ type recordingHost struct {
 	writes        int
 	answered      []*protocol.Submit
 	oldestWaiting map[string]protocol.FrameID
+	grant         protocol.Grant    // the last for the gateway a
 	lastPing      map[string]uint64 // its ID, by node
 }
 
@@ -41,6 +42,9 @@ func (h *recordingHost) Send(to string, message any) {
 	switch m := message.(type) {
 	case *protocol.Heartbeat:
 		h.oldestWaiting[to] = m.OldestWaiting
+		if to == "a" {
+			h.grant = m.Grant
+		}
 	case *protocol.Ping:
 		h.lastPing[to] = m.ID
 	}

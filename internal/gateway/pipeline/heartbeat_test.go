@@ -70,3 +70,13 @@ func TestARequestThatIsNotHeldCountsFromItsArrival(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestTheQueueHeedsTheBacklogThatAHeartbeatGrants(t *testing.T) {
+	now := time.Now()
+	q := New(&rig{rules: genesis.Default(now)}, 0)
+	q.Hear(now, &protocol.Heartbeat{Grant: protocol.Grant{BacklogUnits: 5000}})
+	q.waiting.standing.restartIfCalm(now, 0)
+	if got := q.waiting.standing.allowedBacklog(now); got != 5000 {
+		t.Errorf("a new queue may grow to %d", got)
+	}
+}
