@@ -43,7 +43,7 @@ func (f *Forwarder[T]) Room(now time.Time) int64 {
 		f.idleAt = now
 	}
 	isSilent := min(now.Sub(f.answeredAt), now.Sub(f.idleAt)) >= leaderTimeout
-	isFlooded := f.grant.isFlooded && now.Sub(f.answeredAt) < leaderTimeout
+	isFlooded := f.grant.isFlooded && now.Sub(f.lastHeartbeatAt) < leaderTimeout
 	if (f.leader == "" || isSilent) && !isFlooded {
 		return math.MaxInt32
 	}

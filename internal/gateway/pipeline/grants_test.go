@@ -203,18 +203,52 @@ func TestNothingIsRefusedBelowTheCapacity(t *testing.T) {
 // TestRefusalsDoNotOutlastASlowSpell shows bugs 2921 and 4103.
 // Guarantees: G16.
 func TestRefusalsDoNotOutlastASlowSpell(t *testing.T) {
-	onEachMachine(t, func(t *testing.T, m *loadModel, on machine) {
-		usual := m.percent(85)
-		m.run(2*time.Second, usual)
-		m.weather, m.capacity, m.distance = nil, machineCapacity/4, 4*ms
-		if m.run(4*time.Second, usual); usual.refused == 0 {
-			t.Fatal("the slow leader has caused no refusals")
+	t.Parallel()
+	for _, spell := range []time.Duration{2500 * ms, 3300 * ms, 4000 * ms} {
+		t.Run(spell.String(), func(t *testing.T) {
+			onEachMachine(t, func(t *testing.T, m *loadModel, on machine) {
+				usual := m.percent(85)
+				machines["near"].lead(m)
+				m.run(time.Second, usual)
+				m.weather, m.capacity = nil, machineCapacity/4
+				if m.run(spell, usual); usual.refused == 0 {
+					t.Fatal("the slow leader has caused no refusals")
+				}
+				on.lead(m)
+				m.run(2*time.Second+6*on.distance, usual)
+				m.run(4*time.Second, usual)
+				m.wantServed("afterwards", usual, 1500*ms)
+			})
+		})
+	}
+}
+
+// TestGrantsDoNotCollapseOnAStarvedHost has a leader that runs for only moments, and requests that each exceed any short grant.
+func TestGrantsDoNotCollapseOnAStarvedHost(t *testing.T) {
+	t.Parallel()
+	for _, stall := range []int64{50, 300, 900} {
+		m := newLoadModel(t, 1)
+		m.beatEvery = 25
+		random := rand.New(rand.NewPCG(1, 2))
+		var runsAt time.Time
+		m.weather = func() {
+			if m.capacity = 8; m.now.Before(runsAt) {
+				m.capacity = 0
+			} else if random.Int64N(stall) == 0 {
+				runsAt = m.now.Add(time.Duration(random.Int64N(stall)) * ms)
+			}
 		}
-		on.lead(m)
-		m.run(2*time.Second, usual)
-		m.run(6*time.Second, usual)
-		m.wantServed("2 s later", usual, time.Second)
-	})
+		light, flood := m.crowd(1, 1, 50, 1), m.crowd(64, 4, 20, 1)
+		flood.resize(1000)
+		flood.window = flood.units
+		m.run(time.Second, light)
+		m.available = 0
+		m.run(30*time.Second, light, flood)
+		if served := flood.served*flood.units + light.served; served < m.available*8/10 || light.refused+light.failedLate > 0 {
+			t.Errorf("with stalls of up to %d ms, %d of %d units are served, and %d light calls refused", stall, served, m.available,
+				light.refused+light.failedLate)
+		}
+	}
 }
 
 // Guarantees: G16.

@@ -25,8 +25,8 @@ type pace struct {
 	offered, answered      float64
 	// The rates are in units a second. meanRate is averaged over memory, and bestRate is its highest of the last seconds.
 	rate, meanRate, bestRate float64
-	// pause is the most time that has lately been lost between two answers.
-	pause time.Duration
+	// gap is the longest that has lately passed without an answer, and pause the most of such a time that their size does not explain.
+	gap, pause time.Duration
 	// excess is the work by which the offers have outrun floodFactor times the rate. It keeps noise from beginning or ending a flood.
 	excess    time.Duration
 	isFlooded bool
@@ -42,7 +42,8 @@ func (p *pace) measure(now time.Time, t totals, last *probe) bool {
 	}
 	passed := min(max(now.Sub(p.measuredAt), time.Microsecond), time.Minute)
 	// A single pause, such as a failover, says nothing about the capacity. One that comes again does.
-	counted := min(passed, interval+2*(p.pause+shortQueue))
+	counted := min(passed, interval+2*(p.gap+shortQueue))
+	p.gap = max(fade(p.gap, passed, memory), passed-interval)
 	p.rate = average(p.rate, p.answered, counted, max(rateMemory, t.distance))
 	p.meanRate = average(p.meanRate, p.answered, counted, memory)
 	p.bestRate = max(p.meanRate, fade(p.bestRate, passed, 20*memory))
