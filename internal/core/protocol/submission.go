@@ -58,7 +58,7 @@ type Heartbeat struct {
 	HandsOver bool `pb:"481"`
 	// IsOutbid says that the sender will hand over within about a second, unless it gets quicker.
 	IsOutbid bool `pb:"610"`
-	// Grant is what this gateway may have under way. A leader of release 6 sends none, which stands for MaxGrantUnits.
+	// Grant is what this gateway may have under way. A leader of release 6 sends none.
 	Grant Grant `pb:"790"`
 	// Applied is the last entry that the sender has applied. It is zero if the sender sets no Answer.Basis.
 	Applied Basis `pb:"164"`

@@ -141,7 +141,7 @@ func New[T any](sender protocol.Sender, incarnation uint64) *Forwarder[T] {
 		incarnation:   incarnation,
 		resendTimeout: minResendTimeout,
 		sendWindow:    maxFrames,
-		grant:         grant{units: protocol.MaxGrantUnits},
+		grant:         grant{units: ungrantedUnits},
 		waiting:       map[uint64]ref[T]{},
 	}
 }

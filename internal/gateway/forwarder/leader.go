@@ -36,7 +36,7 @@ func (f *Forwarder[T]) receiveHeartbeat(now time.Time, from string, m *protocol.
 			f.resendTimeout = minResendTimeout
 			f.newSession()
 		}
-		f.grant.units, f.grant.isFlooded = int64(min(cmp.Or(m.Grant.Units, protocol.MaxGrantUnits), protocol.MaxGrantUnits)), m.Grant.IsFlooded
+		f.grant.units, f.grant.isFlooded = int64(min(cmp.Or(m.Grant.Units, ungrantedUnits), protocol.MaxGrantUnits)), m.Grant.IsFlooded
 		f.followLog(m.Log)
 		f.leader = from
 		f.epoch = m.Epoch

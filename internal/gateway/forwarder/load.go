@@ -38,7 +38,7 @@ func (l *loadMeter) noteAnswer(units int64, roundTrip time.Duration) {
 func (l *loadMeter) report(now time.Time, isLeader bool) protocol.Load {
 	isHeld := now.Sub(l.heldAt) < loadMemory
 	if !isHeld { // What this gateway has no cores for is no load on the leader.
-		l.offered = l.submitted
+		l.offered = min(l.offered, l.submitted)
 	}
 	l.total.Offered += uint64(l.offered)
 	l.total.RoundTripUs = uint64(l.roundTrip.Microseconds())

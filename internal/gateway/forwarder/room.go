@@ -18,6 +18,9 @@ func Units(bytes int) int64 { return int64(max(1, bytes/unitBytes)) }
 // had, frames and entries would only ever split, and their fixed costs would take much of a busy leader's capacity.
 const lumpsPerGrant, maxLumpUnits = 3, 256
 
+// ungrantedUnits stand in for the grant of a leader of release 6. They carry the full load through one gateway over a round trip of 150 ms.
+const ungrantedUnits = 8192
+
 // A grant is how many units the leader lets this gateway have under way; see protocol.Grant.
 type grant struct {
 	units     int64

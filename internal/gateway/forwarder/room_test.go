@@ -18,7 +18,7 @@ func TestOnlyAGrantThatIsUsedUpIsGivenOutInLumps(t *testing.T) {
 }
 
 func TestRoomIsTheLastGrantLessWhatIsUnderWay(t *testing.T) {
-	for granted, want := range map[uint64]int64{500: 490, 0: protocol.MaxGrantUnits - 10, math.MaxUint64: protocol.MaxGrantUnits - 10} {
+	for granted, want := range map[uint64]int64{500: 490, 0: ungrantedUnits - 10, math.MaxUint64: protocol.MaxGrantUnits - 10} {
 		h, heartbeat := newHarness(), forwardertest.LeaderHeartbeat(1)
 		heartbeat.Grant.Units = granted
 		h.receive("s1", heartbeat)

@@ -43,7 +43,7 @@ func (p *pace) measure(now time.Time, t totals, last *probe) bool {
 	passed := min(max(now.Sub(p.measuredAt), time.Microsecond), time.Minute)
 	// A single pause, such as a failover, says nothing about the capacity. One that comes again does.
 	counted := min(passed, interval+2*(p.gap+shortQueue))
-	p.gap = max(fade(p.gap, passed, memory), passed-interval)
+	p.gap = max(fade(p.gap, passed, memory), min(passed-interval, t.roundTrip))
 	p.rate = average(p.rate, p.answered, counted, max(rateMemory, t.distance))
 	p.meanRate = average(p.meanRate, p.answered, counted, memory)
 	p.bestRate = max(p.meanRate, fade(p.bestRate, passed, 20*memory))
