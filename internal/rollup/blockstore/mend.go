@@ -12,7 +12,7 @@ import (
 )
 
 // A block that is damaged on every disk is seldom damaged at the same bytes. Its log records have other numbers on each disk, so
-// intact ones are matched by their prefixes, and damaged ones by their likeness.
+// intact ones are matched by their prefixes, and damaged ones by their checksums.
 
 const (
 	// interleaving is how far apart two blocks can be whose records are neighbors in a log.
@@ -21,6 +21,9 @@ const (
 	MaxRemainsBytes, MaxRemainsRecords = 256 << 20, 1 << 16
 	// maxDamagedRecords bounds the damaged ones among those records, since each is compared with those of the other disks.
 	maxDamagedRecords = 512
+	// A damaged record is combined with up to maxLikelyCopies of each other disk. The number of combinations lies within these
+	// bounds, and is otherwise that which makes combinedBytes.
+	maxLikelyCopies, minCombinations, maxCombinations, combinedBytes = 6, 16, 512, 16 << 20
 	// maxAssemblies bounds the choices among the records that are held against the block's hash. Only a block that was sealed
 	// twice leaves a wrong choice.
 	maxAssemblies = 64
@@ -141,50 +144,69 @@ func (s *Store) Mend(id ID, disks []Remains) [][]byte {
 	return a.complete(nil, 0)
 }
 
-// mendRecord combines a damaged record with the one on each other disk that is most like it. It returns nil if that fails.
+// mendRecord combines a damaged record with its copies on other disks, or returns nil. Records of one length can be told apart
+// only by the checksum, so it tries the likeliest copy of every disk, and then any of one disk, of two, and so on.
 func mendRecord(r *disk.Remains, others []Remains) []byte {
 	if r.Length <= 0 || r.Length > len(r.Bytes) {
 		return nil
 	}
 	own := r.Bytes[len(r.Bytes)-r.Length:]
-	copies := [][]byte{own}
+	likeliest := [][]byte{own}
+	var choices [][][]byte
 	for _, d := range others {
-		var best []byte
-		mostAlike := -1
-		for _, other := range d.Damaged[:min(len(d.Damaged), maxDamagedRecords)] {
-			if !other.MayHaveLength(r.Length) {
-				continue
-			}
-			theirs := other.Bytes[len(other.Bytes)-r.Length:]
-			if alike := likeness(own, theirs); alike > mostAlike {
-				best, mostAlike = theirs, alike
-			}
-		}
-		if best != nil {
-			copies = append(copies, best)
+		if copies := likelyCopies(own, d.Damaged[:min(len(d.Damaged), maxDamagedRecords)]); len(copies) > 0 {
+			likeliest, choices = append(likeliest, copies[0]), append(choices, copies)
 		}
 	}
-	// A disk whose copy is gone has given another record, which must not outvote the rest.
-	for left := len(copies); left > 0; left-- {
-		candidates := slices.Clone(copies)
-		if left < len(copies) {
-			candidates = slices.Delete(candidates, left, left+1)
+	record, triesLeft := store.Combine(likeliest, r.Matches), min(maxCombinations, max(minCombinations, combinedBytes/r.Length))
+	var try func(copies [][]byte, choices [][][]byte, more int)
+	try = func(copies [][]byte, choices [][][]byte, more int) {
+		if more == 0 {
+			record, triesLeft = store.Combine(copies, r.Matches), triesLeft-1
+			return
 		}
-		if record := store.Combine(candidates, r.Matches); record != nil {
-			return record
+		for i, ofOneDisk := range choices {
+			for _, c := range ofOneDisk {
+				if record == nil && triesLeft > 0 && len(choices)-i >= more {
+					try(append(copies, c), choices[i+1:], more-1)
+				}
+			}
 		}
 	}
-	return nil
+	for more := 1; more <= len(choices); more++ {
+		try([][]byte{own}, choices, more)
+	}
+	return record
 }
 
-// likeness counts the bytes in which two copies agree, without those of a lost sector.
-func likeness(a, b []byte) (alike int) {
-	for i := range a {
-		if a[i] == b[i] && a[i] != 0 {
-			alike++
+// likelyCopies returns the damaged records of one disk that may be copies of own, those with the fewest conflicts first.
+func likelyCopies(own []byte, damaged []disk.Remains) (copies [][]byte) {
+	type candidate struct {
+		bytes     []byte
+		conflicts int
+	}
+	var candidates []candidate
+	for _, other := range damaged {
+		if other.MayHaveLength(len(own)) {
+			theirs := other.Bytes[len(other.Bytes)-len(own):]
+			candidates = append(candidates, candidate{theirs, conflicts(own, theirs)})
 		}
 	}
-	return alike
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return a.conflicts - b.conflicts })
+	for _, c := range candidates[:min(len(candidates), maxLikelyCopies)] {
+		copies = append(copies, c.bytes)
+	}
+	return copies
+}
+
+// conflicts counts the bytes in which two copies differ, without those of a lost sector.
+func conflicts(a, b []byte) (count int) {
+	for i := range a {
+		if a[i] != b[i] && a[i] != 0 && b[i] != 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // An assembly searches for the records that lead from a block's first position to its seal.

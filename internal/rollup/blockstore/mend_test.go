@@ -72,12 +72,15 @@ func TestABlockIsMendedIfEachOfItsBytesIsOnSomeDisk(t *testing.T) {
 		harms  [3][]harm
 		isLost bool
 	}{
-		"other records":           {harms: [3][]harm{{{0, 100, 0}}, {{2, 100, 0}}, {{4, 20, 0}}}},
-		"other bits of a run":     {harms: [3][]harm{{{1, 100, 0}}, {{1, 5000, 0}}, {{1, 9000, 0}}}},
-		"other bits of the seal":  {harms: [3][]harm{{{4, 0, 0}}, {{4, 8, 0}}, {{4, 30, 0}}}},
-		"other sectors":           {harms: [3][]harm{{{0, 0, 4096}}, {{0, 3000, 4096}}, {{0, 8000, 4096}}}},
-		"two of the headers":      {harms: [3][]harm{{{2, -8, 4096}}, {{2, -3, 0}}, {{2, 8000, 4096}}}},
-		"two runs on every disk":  {harms: [3][]harm{{{1, 9, 0}, {2, 500, 0}}, {{1, 700, 0}, {2, 0, 0}}, {{1, 3000, 0}, {2, 90, 0}}}},
+		"other records":          {harms: [3][]harm{{{0, 100, 0}}, {{2, 100, 0}}, {{4, 20, 0}}}},
+		"other bits of a run":    {harms: [3][]harm{{{1, 100, 0}}, {{1, 5000, 0}}, {{1, 9000, 0}}}},
+		"other bits of the seal": {harms: [3][]harm{{{4, 0, 0}}, {{4, 8, 0}}, {{4, 30, 0}}}},
+		"other sectors":          {harms: [3][]harm{{{0, 0, 4096}}, {{0, 3000, 4096}}, {{0, 8000, 4096}}}},
+		"two of the headers":     {harms: [3][]harm{{{2, -8, 4096}}, {{2, -3, 0}}, {{2, 8000, 4096}}}},
+		"two runs on every disk": {harms: [3][]harm{{{1, 9, 0}, {2, 500, 0}}, {{1, 700, 0}, {2, 0, 0}}, {{1, 3000, 0}, {2, 90, 0}}}},
+		"halves of equal runs": {harms: [3][]harm{
+			{{1, 8000, len(records[1]) + 8}}, {{0, 8000, len(records[0]) - 8000}, {1, 0, 8000}, {2, 8000, 8000}}, {{1, 0, 8000}, {2, 8000, 8000}},
+		}},
 		"one copy is gone":        {harms: [3][]harm{{{1, 100, 0}}, {{1, 5000, 0}}, {{0, 99, 0}, {1, -8, len(records[1]) + 8}}}},
 		"the same bit everywhere": {harms: [3][]harm{{{1, 100, 0}}, {{1, 100, 0}}, {{1, 100, 0}}}, isLost: true},
 	} {
