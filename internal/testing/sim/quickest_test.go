@@ -201,8 +201,9 @@ func TestASlowLeaderMakesWayForOneThatHasLongRecovered(t *testing.T) {
 
 func TestALeaderThatIsSlowMostOfTheTimeMakesWay(t *testing.T) {
 	t.Parallel()
-	for _, distance := range []millis{20, 60} {
+	for turn, distance := range []millis{20, 60, 20, 20, 20, 20, 20, 20} {
 		s := newLoadedStory(t, 0)
+		s.runFor(40 * millis(max(turn-1, 0)))
 		slow, began := s.leader(config.Sequencer), s.now
 		moves := s.countMoves(6000, func() {
 			if s.setDistance(slow.node, 0); (s.now-began)%1400 < 1000 {

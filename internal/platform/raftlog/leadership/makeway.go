@@ -69,10 +69,10 @@ type bid struct {
 	isOutbidUntil time.Duration // isOutbidUntil is the time until which this replica claims to be quicker than the peer.
 	chosenAt      time.Duration // chosenAt is the time of the last attempt to make way for the peer.
 
-	progress   float64       // progress is the share of this leader's patience that the peer has used up.
-	aheadAt    time.Duration // aheadAt is when the peer was last ahead.
-	patience   time.Duration // patience is what it was then.
-	mayBeNoise bool          // mayBeNoise says that it was ahead by less than noisyGain.
+	progress float64       // progress is the share of this leader's patience that the peer has used up.
+	aheadAt  time.Duration // aheadAt is when the peer was last ahead.
+	patience time.Duration // patience is what it was then.
+	clearAt  time.Duration // clearAt is when it was last ahead by noisyGain or more.
 }
 
 func (j *Judge) forgetBids() {
@@ -154,10 +154,13 @@ func (j *Judge) patienceWith(p *Link) time.Duration {
 func (j *Judge) advance(p *Link, passed, patience time.Duration) {
 	switch now := j.links.ran; {
 	case patience > 0:
-		p.aheadAt, p.patience, p.mayBeNoise = now, patience, j.gain(p.offer, j.offerBeside(p)) < noisyGain
+		p.aheadAt, p.patience = now, patience
+		if j.gain(p.offer, j.offerBeside(p)) >= noisyGain {
+			p.clearAt = now
+		}
 		p.progress = min(p.progress+float64(passed)/float64(patience), 1)
 	case p.progress == 0:
-	case p.mayBeNoise:
+	case p.aheadAt-p.clearAt > floorSlot: // The floors fall one by one, so even a clear gain may end as a small one.
 		p.progress = max(p.progress-2*float64(passed)/float64(longestPatience), 0)
 	case now-p.aheadAt > min(floorMemory, p.patience):
 		p.progress = max(p.progress-float64(passed)/float64(p.patience), 0)
