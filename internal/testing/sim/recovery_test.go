@@ -328,9 +328,11 @@ func TestAFailoverOverASlowLinkTakesAtMostThreeSeconds(t *testing.T) {
 	}
 }
 
-// delaySequencers gives all links between the sequencers that delay.
+// delaySequencers gives all links between the sequencers that delay. It is then the only fault: a false frame, which
+// the story would otherwise draw by the time of day, takes two more of those round trips to drop.
 func (s story) delaySequencers(delay millis) {
 	for _, sender := range s.sequencers {
+		sender.isFalseFrame = func() bool { return false }
 		for _, listener := range s.sequencers {
 			sender.links[listener.index].lag = delay
 		}
