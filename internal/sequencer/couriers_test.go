@@ -18,6 +18,9 @@ import (
 type orderlyChain struct {
 	*cluster
 	isOfRelease6 bool
+	slowness     time.Duration // how long it takes to send a Pong
+	pongs        []delayedEnvelope
+	repeats      int                 // the legs that have come again
 	drops        func(envelope) bool // says which messages of the whole cluster are lost, if it is set
 
 	cursor     protocol.Cursor
@@ -25,6 +28,11 @@ type orderlyChain struct {
 	from       map[string]int // how many new legs each replica has brought
 	courier    *replica       // the last that has forwarded legs
 	unanswered []envelope
+}
+
+type delayedEnvelope struct {
+	envelope
+	due time.Time
 }
 
 func newOrderlyChain(c *cluster) *orderlyChain {
@@ -37,6 +45,9 @@ func newOrderlyChain(c *cluster) *orderlyChain {
 func (c *orderlyChain) intercept(sent envelope) (isTaken bool) {
 	if c.drops != nil && c.drops(sent) {
 		return true
+	}
+	for len(c.pongs) > 0 && !c.now.Before(c.pongs[0].due) {
+		c.inFlight, c.pongs = append(c.inFlight, c.pongs[0].envelope), c.pongs[1:]
 	}
 	if sent.to != "ferrow" {
 		return false
@@ -56,16 +67,24 @@ func (c *orderlyChain) intercept(sent envelope) (isTaken bool) {
 			left = append(left, asked)
 			continue
 		}
-		c.inFlight = append(c.inFlight, envelope{"ferrow", asked.from, &protocol.Pong{
+		pong := envelope{"ferrow", asked.from, &protocol.Pong{
 			ID: ping.ID, ChainMs: uint64(nowMs), Sealed: min(c.network.Genesis.BlockAt(0, nowMs), ping.Closed),
 			Held: slices.Clone(c.heldLegs), Intent: protocol.Staying, TakesForwardedLegs: !c.isOfRelease6,
-		}})
+		}}
+		if c.slowness == 0 {
+			c.inFlight = append(c.inFlight, pong)
+		} else {
+			c.pongs = append(c.pongs, delayedEnvelope{pong, c.now.Add(c.slowness)})
+		}
 	}
 	c.unanswered = left
 	return true
 }
 
 func (c *orderlyChain) take(from string, m *protocol.Legs) {
+	if m.Block == c.cursor.Block {
+		c.repeats += min(len(m.Txs), int(c.cursor.Next-min(m.First, c.cursor.Next)))
+	}
 	if m.After.Compare(c.cursor) > 0 || m.End().Compare(c.cursor) <= 0 {
 		return
 	}
@@ -183,6 +202,53 @@ func TestACourierThatFailsLeavesTheChainHealthy(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Guarantees: G26.
+func TestAChainThatIsSlowByItselfIsNotSentItsLegsAgainAndAgain(t *testing.T) {
+	c := newOrderlyChain(newCluster(t))
+	c.run(100 * time.Millisecond)
+	for step := range time.Duration(1500) {
+		c.slowness = step % 200 * time.Millisecond / 2
+		if step%5 == 0 {
+			c.submitOn(0, c.frames)
+		}
+		c.step()
+	}
+	if c.expectAllLegs(); c.repeats > c.legs/20 {
+		t.Errorf("of %d legs, %d have come again", c.legs, c.repeats)
+	}
+}
+
+func TestCouriersTakeOverWhileTheLeadersLinkIsFull(t *testing.T) {
+	c := newOrderlyChain(newCluster(t))
+	c.run(100 * time.Millisecond)
+	leader := c.leader()
+	var queue []delayedEnvelope
+	c.loses = func(sent envelope) bool {
+		if sent.from == leader.name {
+			queue = append(queue, delayedEnvelope{sent, c.now.Add(40 * time.Millisecond)})
+			return true
+		}
+		return c.intercept(sent)
+	}
+	for step := range 1000 {
+		if step%5 == 0 {
+			c.submitOn(0, c.frames)
+		}
+		if step == 500 {
+			clear(c.from)
+		}
+		c.step()
+		delaying := c.loses
+		for c.loses = c.intercept; len(queue) > 0 && !c.now.Before(queue[0].due); queue = queue[1:] {
+			c.deliver(queue[0].envelope)
+		}
+		c.loses = delaying
+	}
+	if c.from[leader.name] > 0 || len(c.from) == 0 {
+		t.Errorf("the legs came from %v, and %s leads", c.from, leader.name)
 	}
 }
 

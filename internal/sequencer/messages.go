@@ -55,6 +55,8 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 			}
 			s.streams.HandleErrand(from, m)
 		}
+	case *protocol.ForwardedLegs:
+		s.streams.HandleForwarded(from, m)
 	case *protocol.WantReleases:
 		s.publisher.HandleWant(now, from)
 	case *protocol.Released:

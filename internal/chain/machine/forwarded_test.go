@@ -32,3 +32,13 @@ func TestForwardedLegsCountAsTheLeadersOwn(t *testing.T) {
 		WantHashes(t, r.seal().Hashes, Alice.Pay(0))
 	})
 }
+
+func TestLegsThatAreLeftOutOfAVerificationAreVerifiedIfTheyAreNeeded(t *testing.T) {
+	for held := range 3 {
+		r := newReadyRig(t)
+		legs := &protocol.Legs{Block: 1, Txs: [][]byte{Alice.Pay(0), Alice.Pay(1), Alice.Pay(2)}}
+		r.deliver("b", &protocol.Legs{Block: 1, Txs: legs.Txs[:held]})
+		r.deliver("b", VerifyLegsFrom(legs, 1, r.state.Rules()))
+		WantHashes(t, r.seal().Hashes, legs.Txs...)
+	}
+}

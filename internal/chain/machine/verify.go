@@ -13,7 +13,8 @@ import (
 // does it off the event loop.
 type VerifiedLegs struct {
 	*protocol.Legs
-	*verification // nil if the legs have not been verified yet
+	*verification     // nil if the legs have not been verified yet
+	skipped       int // the legs at the start that verification leaves out
 }
 
 // A verification is the result of checking the legs of one message. Verifications are reused through a pool.
@@ -36,9 +37,10 @@ type verifiedTx struct {
 // cheapest for many at once.
 const leastVerifiedShare = 256
 
-// VerifyLegs verifies a message. Any goroutine may call it.
-func VerifyLegs(legs *protocol.Legs, rules *genesis.Chain) *VerifiedLegs {
-	return &VerifiedLegs{legs, verify(legs.Txs, legs.Hints, rules)}
+// VerifyLegsFrom verifies a message's legs from index first on. Any goroutine may call it.
+func VerifyLegsFrom(legs *protocol.Legs, first int, rules *genesis.Chain) *VerifiedLegs {
+	hints := legs.Hints[min(first*ethtx.HintBytes, len(legs.Hints)):]
+	return &VerifiedLegs{legs, verify(legs.Txs[first:], hints, rules), first}
 }
 
 // verify parses and checks raw transactions, and recovers their senders in parallel.
@@ -66,12 +68,12 @@ func verify(raws [][]byte, hints []byte, rules *genesis.Chain) *verification {
 	return v
 }
 
-// txsFrom returns the message's legs from index first on. It verifies them now if the message is not verified yet.
+// txsFrom returns the message's legs from index first on. It verifies them now if they are not all verified yet.
 func (v *VerifiedLegs) txsFrom(first int, rules *genesis.Chain) []verifiedTx {
-	if v.verification == nil {
+	if v.verification == nil || first < v.skipped {
 		return verify(v.Txs[first:], nil, rules).txs
 	}
-	return v.txs[first:]
+	return v.txs[first-v.skipped:]
 }
 
 // release returns the verification to the pool. The results of txsFrom must not be used afterwards.

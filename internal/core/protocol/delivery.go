@@ -17,6 +17,7 @@ var deliveryRoutes = []Route{
 	{8, ChainStatusReport{}, sequencer, sequencer},
 	{27, LegsAck{}, chain, sequencer},
 	{750, ForwardLegs{}, sequencer, sequencer},
+	{751, ForwardedLegs{}, sequencer, sequencer},
 }
 
 // A Cursor is a place in a chain's stream of legs. It comes after all earlier blocks, and after the legs of Block that
@@ -170,13 +171,18 @@ func (l *Legs) End() Cursor {
 }
 
 // ForwardLegs asks a follower to put Count transactions from its own book into Legs, and to send that to a chain's node.
-// Nothing answers it but the node's Pong.
 type ForwardLegs struct {
 	Node  string `pb:"1"`
 	Legs  Legs   `pb:"2"` // without Txs
 	Count uint32 `pb:"3"`
 	// Decided lets the follower decide those legs, unless it is zero.
 	Decided Decided `pb:"4"`
+}
+
+// ForwardedLegs answers a ForwardLegs once its legs have left. So the leader can tell a slow follower from a slow chain.
+type ForwardedLegs struct {
+	Node string `pb:"1"`
+	End  Cursor `pb:"2"`
 }
 
 // ChainStatusReport sends the other sequencers what one sequencer has received from the chains. So an acknowledgement

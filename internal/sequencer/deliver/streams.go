@@ -5,6 +5,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/sequencer/book"
 	"github.com/keelhaul/keelhaul/internal/sequencer/chains"
@@ -45,10 +46,12 @@ type nodeStream struct {
 // A Replica is what this package uses of raftlog.Replica.
 type Replica interface {
 	CaughtUp() bool
+	Timing() raftlog.Timing
 }
 
 // A Host sends legs. Its methods drop them rather than wait for a peer.
 type Host interface {
+	protocol.Sender
 	// SendLegs sends legs to a chain's node.
 	SendLegs(node string, legs *protocol.Legs)
 	// SendErrand sends a follower an errand for those transactions.
@@ -70,8 +73,7 @@ type Streams struct {
 	gathering        admission.ChainSet   // the chains that may have unsent legs
 	hasReaders       bool
 	sentForReadersAt time.Time
-	takenBack        uint64
-	errands          []errand // those that this replica has got as a courier, oldest first
+	couriers
 }
 
 // NewStreams returns streams that have no nodes yet.
@@ -142,8 +144,9 @@ func (ls *Streams) HandlePull(now time.Time, node *chains.Node, m *protocol.Pull
 	}
 	// No legs are sent here. The stream is marked as behind, and the next Tick sends one message. So a faulty chain
 	// cannot get legs at a higher rate by sending many pulls.
-	ls.pauseCourier(now, n)
-	n.courier, n.stream = "", legStream{streaming: true, streamed: m.From, behind: true}
+	ls.blameCourier(now, n)
+	n.reroute("")
+	n.stream = legStream{streaming: true, streamed: m.From, behind: true}
 }
 
 // Hurry makes the next StreamUrgent send the legs of some chains.
@@ -194,7 +197,7 @@ func (ls *Streams) streamNewLegs(now time.Time, chain int) {
 	ls.gathering.Remove(chain)
 	for _, n := range ls.byChain[chain] {
 		if !n.stream.behind {
-			n.reroute(ls.chooseCourier(now, chain, n))
+			ls.chooseRoute(now, chain, n)
 			ls.streamLegs(chain, n, maxNewLegMessages)
 		}
 	}
