@@ -1281,6 +1281,10 @@ The command removes the last three from a bug that is no longer open.
 | 4403 | [The surety of an operator that a recovery has named returns to its replaced key](4403-surety-of-a-recovered-operator-returns-to-its-old-key.md) | fixed |
 | 4500 | [The linters refused the Go client's import of the rule for penalties](4500-a-list-in-the-makefile-refused-the-client.md) | fixed |
 | 4501 | [Without a leader, `keelhaul_slots` forgot how far the last one had closed](4501-slots-without-a-leader-reopen-closed-blocks.md) | fixed |
+| 4550 | [Couriers are blamed for a slow chain, and for the leader's full link](4550-couriers-are-blamed-for-a-slow-chain.md) | fixed |
+| 4551 | [A leader that is slow most of the time keeps the lead](4551-a-leader-that-is-often-slow-keeps-the-lead.md) | fixed |
+| 4552 | [Two tests of the simulation rest on a rare draw](4552-two-tests-rest-on-a-rare-draw.md) | fixed |
+| 4553 | [A follower's catch-up fills the leader's link](4553-a-catch-up-fills-the-leaders-link.md) | open |
 | 4590 | [After a flood, the load generator keeps getting `nonce_too_low`](4590-generator-loses-track-of-nonces.md) | fixed |
 | 4591 | [A renewed bundle loses the mark of a whole bundle](4591-renewed-bundle-loses-its-mark.md) | fixed |
 | 4592 | [Retries multiply the load while every gateway is unavailable](4592-retries-multiply-an-outage.md) | fixed |
