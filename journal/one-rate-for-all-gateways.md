@@ -1,5 +1,7 @@
 # Gateways judge a cut by the leader's total rate
 
+[The leader's grants](grants.md) have since replaced all of this.
+
 In overload a gateway *cuts* its budget, which is what it may have under way at the leader, so that the queue stands where light
 clients can pass it ([budget.md](budget.md)). **Decided:** the leader's heartbeat says how much it has decided in all, and for how many
 gateways. A cut is eased by that shared figure. It begins with any lasting refusals, and is never given up while they last.

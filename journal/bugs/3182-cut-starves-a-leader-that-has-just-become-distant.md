@@ -12,3 +12,4 @@
   [the figures](../one-rate-for-all-gateways.md#a-round-trip-that-has-just-grown).
 - **Cost:** None that we measured. About half of the load is still refused for the first three seconds. This was shown in the gateway's model only.
 - **Test:** `TestACutLeavesEnoughForARoundTripThatHasJustGrown`, which fails without either part of the fix.
+- **Since then:** [The leader's grants](../grants.md) have replaced the cuts and this fix. The test is unchanged.

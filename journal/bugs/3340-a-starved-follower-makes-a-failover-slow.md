@@ -10,3 +10,4 @@
 - **Cause:** The third sequencer's host withheld 4 of its 8 cores. Its event loop was always busy, nine tenths of it in the book, and its log was 1,100 entries behind.
   It took in about 70 MB/s, far below the 400 that G17 asks for. We did not find out whether its loop or its link set that rate.
 - **Fix:** None. A follower whose acknowledgement is needed could leave its book alone until its log is whole. Or the leader could refuse load that its slowest follower cannot keep up with, which lets one slow machine slow all.
+  [The leader's grants](../grants.md) could do the latter, but G58 forbids it: no receipt waits for a slow follower. So the former is the fix that is left to try.
