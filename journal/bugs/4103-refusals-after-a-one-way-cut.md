@@ -1,9 +1,6 @@
 # 4103. After a one-way cut of a sequencer at full load, up to half of the requests are refused for 8 to 14 s
 
 - **State:** fixed
-- **Kind:** slow or stopped
-- **Known issue:** At 40,000 requests a second on separate machines, two of four one-way cuts of a sequencer were followed by 8 and 14 s in which up to half of the requests were refused (G16, G18).
-- **No test:** It showed only on separate machines, when the slowest of them was needed.
 - **Found by:** an independent check on separate machines
 - **How it showed:** As above. One of the spells outlasted its cut by 7 s.
 - **Cause:** Not proven: ten more cuts on separate machines did not repeat it, with the old code. The model does. If a slow spell is followed by a longer round trip,

@@ -1209,8 +1209,8 @@ The command removes the last three from a bug that is no longer open.
 | 4100 | [A chain whose clock was an hour ahead for 3 s takes promises and seals none](4100-a-chains-clock-stops-it-for-an-hour.md) | fixed |
 | 4101 | [The removal of a sequencer refused a request](4101-a-hand-over-refused-a-request.md) | fixed |
 | 4102 | [One address's look-ups cost one sequencer up to 0.4 cores](4102-look-ups-cost-a-sequencer-too-much.md) | fixed |
-| 4103 | [After a one-way cut of a sequencer at full load, up to half of the requests are refused for 8 to 14 s](4103-refusals-after-a-one-way-cut.md) | open |
-| 4104 | [In a flood, the rate that is served swings, and answers take up to 7 s](4104-the-rate-swings-in-a-flood.md) | open |
+| 4103 | [After a one-way cut of a sequencer at full load, up to half of the requests are refused for 8 to 14 s](4103-refusals-after-a-one-way-cut.md) | fixed |
+| 4104 | [In a flood, the rate that is served swings, and answers take up to 7 s](4104-the-rate-swings-in-a-flood.md) | partly fixed |
 | 4105 | [All chains refused everything as `chain_lagging`, and no node said why](4105-closed-chains-name-no-cause.md) | fixed |
 | 4106 | [Clients do not spread over the healthy gateways](4106-clients-move-in-a-herd.md) | fixed |
 | 4107 | [A plain request behind one with `mustSucceed` got `overloaded` from an idle gateway](4107-a-request-behind-a-trial-was-overloaded.md) | fixed |
