@@ -11,6 +11,7 @@
   A side log with damage stays until the floor has passed it.
   The first fix tried only the most similar record of each disk. An independent check then lost a block by one sector on each disk: among payments of one length, the
   right copy has just the bytes that this one lacks, and so is the least similar. The copies are now ranked by conflicts, and up to 512 choices are held against the checksum.
+  That made `recover` take over 100 s for 18 damaged blocks, since it mended all neighbors for each block. It now skips the records that name one, and took 7 s.
 - **Cost:** One more transfer from each peer for each hole that stays. A node of release 6 offers no remains.
 - **Test:** `TestABlockIsMendedIfEachOfItsBytesIsOnSomeDisk`, `TestABlockThatIsDamagedAtOtherBytesInEveryCopyIsMended`,
   `TestABlockThatIsDamagedAtOtherBytesOnEveryDiskOutlivesTheChainsDisk`, `TestARecoveryMendsABlockThatIsDamagedAtOtherBytesOnEveryDisk`

@@ -84,7 +84,7 @@ func combineByVotes(copies [][]byte, matches func([]byte) bool, zerosVote bool) 
 }
 
 func majorityAt(copies [][]byte, at int, zerosVote bool) (value byte, hasMajority bool) {
-	var votes []byte
+	votes := make([]byte, 0, 16) // This stays on the stack.
 	for _, c := range copies {
 		if zerosVote || c[at] != 0 {
 			votes = append(votes, c[at])

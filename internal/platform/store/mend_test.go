@@ -2,9 +2,12 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // Guarantees: G23.
@@ -23,4 +26,21 @@ func TestLostSectorsThatOverlapDoNotOutvoteAnIntactCopy(t *testing.T) {
 			t.Errorf("with sectors lost at %v, the record is not mended", starts)
 		}
 	}
+}
+
+func TestGarbledSectorsThatOverlapAreMended(t *testing.T) {
+	const sector = 4096
+	random, record := rand.NewChaCha8([32]byte{}), make([]byte, 3*sector)
+	_, _ = random.Read(record)
+	var copies [][]byte
+	for _, start := range []int{0, 2000, sector} {
+		copies = append(copies, slices.Clone(record))
+		_, _ = random.Read(copies[len(copies)-1][start : start+sector])
+	}
+	knownbug.Expect(t, 4618, func() error {
+		if Combine(copies, func(b []byte) bool { return bytes.Equal(b, record) }) == nil {
+			return errors.New("the record is gone, although each of its bytes is on some disk")
+		}
+		return nil
+	})
 }

@@ -137,19 +137,28 @@ func (s *Store) Mend(id ID, disks []Remains) [][]byte {
 			add(record)
 		}
 		for _, damaged := range d.Damaged[:min(len(d.Damaged), maxDamagedRecords)] {
-			add(mendRecord(&damaged, slices.Delete(slices.Clone(disks), i, i+1)))
+			if mayBelongTo(id.Number, &damaged) {
+				add(mendRecord(&damaged, slices.Delete(slices.Clone(disks), i, i+1)))
+			}
 		}
 	}
 	a.matches = func(records [][]byte) bool { return s.matches(id, records) }
 	return a.complete(nil, 0)
 }
 
+// mayBelongTo reports whether a damaged record has a header, and does not name a neighbor of the block. If damage has made it name
+// one, the other copies do not.
+func mayBelongTo(number promise.BlockNumber, r *disk.Remains) bool {
+	if r.Length <= 0 || r.Length > len(r.Bytes) {
+		return false
+	}
+	named := EndOf(r.Bytes[len(r.Bytes)-r.Length:]).Block
+	return named == 0 || named == number || max(named, number)-min(named, number) > interleaving
+}
+
 // mendRecord combines a damaged record with its copies on other disks, or returns nil. Records of one length can be told apart
 // only by the checksum, so it tries the likeliest copy of every disk, and then any of one disk, of two, and so on.
 func mendRecord(r *disk.Remains, others []Remains) []byte {
-	if r.Length <= 0 || r.Length > len(r.Bytes) {
-		return nil
-	}
 	own := r.Bytes[len(r.Bytes)-r.Length:]
 	likeliest := [][]byte{own}
 	var choices [][][]byte
