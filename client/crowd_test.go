@@ -212,6 +212,9 @@ func TestACrowdLeavesAnOverloadedGatewayAndComesToRest(t *testing.T) {
 		c.expectSpread("after the overload", 0, 1, 2)
 		c.run(10*time.Second, nil)
 		c.expect("rest", func() bool { return c.refused == 0 && c.moves == 0 })
+		c.run(0, func(g *[3]crowdGateway) { g[0].capacity = 0 })
+		c.idle(time.Minute)
+		c.expectSpread("a minute after the overload", 0)
 	})
 }
 
@@ -222,8 +225,9 @@ func TestACrowdDoesNotAmplifyAFloodOrAnOutage(t *testing.T) {
 		refuseAll := func(err error) func(*[3]crowdGateway) {
 			return func(g *[3]crowdGateway) { g[0].refusal, g[1].refusal, g[2].refusal = err, err, err }
 		}
+		c.run(0, refuseAll(refusal.Overloaded)) // A later run would race with the first call, and count only its attempt.
 		c.start(3)
-		c.run(4*time.Second, refuseAll(refusal.Overloaded))
+		time.Sleep(4 * time.Second)
 		c.expect("one attempt for each call", func() bool { return c.attempts <= c.calls })
 		c.run(callTimeout, refuseAll(refusal.Unavailable))
 		c.expect("at most 25 rounds for each client", func() bool { return c.attempts <= 25*len(c.urls)*crowdSize })

@@ -75,15 +75,18 @@ export class Choice {
 
   /**
    * Is told that a gateway has answered `overloaded`. If that goes on, the client tries another. It stays there unless that is
-   * slower, since the gateway that it has left would look well as soon as enough clients had gone.
+   * slower, since the gateway that it has left would look well as soon as enough clients had gone. At one that its user has not given,
+   * it stays for up to a minute.
    */
   async leaveIfOverloaded(link: Link) {
     const [{ length }, preferred] = [this.links(), this.preferred]
     if (length < 2 || this.at(preferred) !== link || !this.fromOverload.isDue()) return
     const other = (preferred + 1 + randomIndex(length - 1)) % length
     const comparison = await this.compare(other, preferred)
+    if (!comparison) return
     if (comparison === 'slower') this.move(preferred, other)
-    else if (comparison) this.settle(preferred, other)
+    else if (other < this.given) this.settle(preferred, other)
+    else if (this.move(preferred, other)) this.toHome.postpone()
   }
 
   private async returnIfFit(from: number, home: number) {

@@ -98,6 +98,12 @@ export class Return {
     return !hasJustLeft
   }
 
+  /** Puts the next question off by one to two `maxReturnPauseMs`. */
+  postpone() {
+    this.pauseMs = returnPauseMs
+    this.dueMs = performance.now() + maxReturnPauseMs * (1 + Math.random())
+  }
+
   /** Notes that the client has gone back. */
   done() {
     this.dueMs = undefined

@@ -110,6 +110,8 @@ test('a crowd leaves an overloaded gateway, and comes to rest', async (t) => {
   crowd.expectSpread(0, 1, 2)
   const { refused, moves } = await crowd.run(10_000, small)
   assert.ok(refused < size / 10 && moves < size / 10, `${refused} refusals, and ${moves} moves`)
+  await crowd.run(65_000)
+  crowd.expectSpread(0)
 })
 
 test('a crowd does not amplify a flood or an outage', async (t) => {

@@ -42,6 +42,13 @@ func (r *Return) IsDue(now time.Time) bool {
 	return !hasJustLeft
 }
 
+// Postpone puts the next question off by one to two maxReturnPause.
+func (r *Return) Postpone(now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.pause, r.dueAt = returnPause, now.Add(maxReturnPause+rand.N(maxReturnPause))
+}
+
 // Done notes that the client has gone back.
 func (r *Return) Done(now time.Time) {
 	r.mu.Lock()

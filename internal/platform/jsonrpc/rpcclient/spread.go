@@ -100,7 +100,8 @@ func (p *Pool) MoveIfDue() {
 }
 
 // LeaveIfOverloaded is told that a gateway has answered overloaded. If that goes on, the pool tries another. It stays there unless
-// that is slower, since the gateway that it has left would look well as soon as enough clients had gone.
+// that is slower, since the gateway that it has left would look well as soon as enough clients had gone. At one that its user has not
+// given, it stays for up to a minute.
 func (p *Pool) LeaveIfOverloaded(gateway string) {
 	urls, preferred := p.ordered(), p.preferred.Load()
 	if len(urls) < 2 || urls[int(preferred)%len(urls)] != gateway || !p.fromOverload.IsDue(time.Now()) {
@@ -108,11 +109,15 @@ func (p *Pool) LeaveIfOverloaded(gateway string) {
 	}
 	other := (preferred + 1 + rand.Int32N(int32(len(urls)-1))) % int32(len(urls))
 	go func() {
-		switch compare(urls[other], gateway) {
-		case slower:
+		switch comparison := compare(urls[other], gateway); {
+		case comparison == slower:
 			p.preferred.CompareAndSwap(preferred, other)
-		case asQuick, quicker:
+		case comparison == unusable:
+		case int(other) < p.given:
 			p.settle(preferred, other)
+		default:
+			p.toHome.Postpone(time.Now())
+			p.preferred.CompareAndSwap(preferred, other)
 		}
 	}()
 }
