@@ -68,7 +68,7 @@ func (c *checkpoints) awaitsPeerState() bool { return c.fetching || c.fetched !=
 // advanceCheckpoints captures a checkpoint if one is due, saves a captured one whose entries are durable, and discards
 // a fetched one that is no longer useful.
 func (r *Replica) advanceCheckpoints() {
-	dueByAge := r.bytesSinceCapture > 0 && r.now.Sub(r.capturedAt) >= r.CheckpointEvery
+	dueByAge := r.bytesSinceCapture > 0 && r.now.Sub(r.capturedAt) >= r.checkpointInterval()
 	due := r.bytesSinceCapture >= r.CheckpointBytes || dueByAge
 	if due && !r.checkpointsBusy() {
 		r.bytesSinceCapture = 0
@@ -91,6 +91,17 @@ func (r *Replica) advanceCheckpoints() {
 			r.discardFetched()
 		}
 	}
+}
+
+// checkpointInterval returns the age at which the last checkpoint is replaced: at most CheckpointEvery, and at least half of
+// that. The voters take turns by their clocks, since a commit would find no quick majority if all saved at once
+// (journal/spells.md). A wrong clock only moves a turn.
+func (r *Replica) checkpointInterval() time.Duration {
+	every, voters := r.CheckpointEvery, r.store.LastList().Voters
+	turn := every / time.Duration(len(voters)) * time.Duration(slices.Index(voters, r.Self))
+	shifted := r.capturedAt.Add(-turn)
+	sinceTurn := shifted.Sub(shifted.Truncate(every))
+	return max(every-sinceTurn, every/2)
 }
 
 // watchFetch cancels a fetch whose source has fallen silent, because the new leader may need this replica at once. The

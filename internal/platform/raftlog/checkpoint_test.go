@@ -195,3 +195,46 @@ func TestACheckpointIsKeptOnlyIfItsSourceIsElectedWithTheSameState(t *testing.T)
 		}
 	}
 }
+
+// A captureRecorder is a host and a state machine that counts its checkpoints.
+type captureRecorder struct {
+	nullHost
+	captures int
+}
+
+func (c *captureRecorder) Checkpoint() (EntryID, checkpoint.Saver) {
+	c.captures++
+	return EntryID{}, nil
+}
+
+func TestVotersThatStartTogetherTakeTurnsAtCheckpoints(t *testing.T) {
+	const every, step = time.Second, 5 * time.Millisecond
+	voters, start := []string{"first", "second", "third"}, time.Unix(1_800_000_000, 123_456_789)
+	var lastCaptures []time.Time
+	for _, name := range voters {
+		c, host := testConfig(name, voters, 1<<30), new(captureRecorder)
+		c.CheckpointEvery = every
+		r, err := New(start, c, storage.Stored{First: 1, Next: 1}, host, host)
+		if err != nil {
+			t.Fatal(err)
+		}
+		last := start
+		for r.now = start; host.captures < 10; r.now = r.now.Add(step) {
+			before := host.captures
+			r.bytesSinceCapture++
+			r.advanceCheckpoints()
+			if age := r.now.Sub(last); age > every+step || host.captures > before && age < every/2 {
+				t.Fatalf("%s had a checkpoint for %v", name, age)
+			}
+			if host.captures > before {
+				last = r.now
+			}
+		}
+		for _, other := range lastCaptures {
+			if apart := last.Sub(other).Abs() % every; min(apart, every-apart) < every/4 {
+				t.Errorf("%s saves at %v, and another voter at %v", name, last, other)
+			}
+		}
+		lastCaptures = append(lastCaptures, last)
+	}
+}
