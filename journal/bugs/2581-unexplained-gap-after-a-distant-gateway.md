@@ -10,4 +10,5 @@
   all sequencers, and one of all nodes, gave the same picture: no change of leader, and 79 `unavailable` between them. A gateway
   gives a request for the next block no allowance while it, or its leader, is known to stand still. A stall of the sequencers' disks
   refused nothing, and nor did a pause of the gateway. In six more runs at 40,000 a second, a gateway's slow link healed with no refusal.
+  Since then, stalls of the shared disk [have been seen](../spells.md#what-the-spells-were) to cause such gaps, and each process logs the cause of a pause.
 - **No test:** It has not shown again, and the run's logs were not kept.

@@ -7,4 +7,5 @@
 - **Found by:** an independent check
 - **How it showed:** The audit failed on that gap. No promise broke.
 - **Cause:** A transaction is written ten times, three of them to the anchors. The number of chains [makes no difference](../fewer-bytes.md#the-problem).
-- **Fix:** None. Turns at checkpoints have saved under 2% of the bytes. An anchor that follows the log would save a fifth of the bytes.
+- **Fix:** None. Turns at checkpoints have saved under 2% of the bytes. An anchor that follows the log would save a fifth of the bytes,
+  but those are rewrites, and [the disk stalls without any anchor too](../spells.md#the-anchor-judged-again).
