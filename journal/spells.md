@@ -1,6 +1,6 @@
 # Slow spells, and a trace that names their causes
 
-**Found:** every spell and long pause that we caught was the machine's: its disk stalled all writers, or its host withheld cores. While both are quick, the sequencers'
+**Found:** at the full load, every spell and long pause that we caught was the machine's: its disk stalled all writers, or its host withheld cores. While both are quick, the sequencers'
 simultaneous checkpoints held a third of the slowest 1%. **Decided:** each process logs a `slow second` with its cause, and the voters take turns at checkpoints, which takes 8% off p99.
 The anchor still carries its entries. **So we miss all three targets:** 15 ms in every 10 s while the disk is slow, twice the floor's p99, and 300 MB/s.
 
@@ -26,7 +26,7 @@ A slow fault in other memory shows only as `loop` or `stopped`, with its `faults
 
 ## What the spells were
 
-We made twelve runs on two machines, of 50 to 80 s, beside a probe that rewrote one page every 8 ms. Their hosts were busy in most, which served this purpose. We read the lines of each run's worst seconds.
+We first made twelve runs on two machines, of 50 to 80 s, beside a probe that rewrote one page every 8 ms. Their hosts were busy in most, which served this purpose. We read the lines of each run's worst seconds.
 
 | cause | what the lines showed | the worst second's p99 |
 | --- | --- | --- |
@@ -97,6 +97,43 @@ Without turns, this trial made all three begin at the same instant.
 | Whole files, such as the chains' checkpoints, at a quarter of the pace | +1.8% | +0.3% | |
 
 A voter's turn is its place in the list, as a part of the interval, by its own clock. The age of a checkpoint is still measured by the monotonic clock, and is never more than before. So a wrong clock only moves a turn. Members take turns too.
+
+## Where the time goes, before and after
+
+*Before* is six runs on one machine, of release 6 and of `40516146` in turn, which differ little on this path. *After* is six runs on another, with the trace and the turns, and before the leader's grants and
+the changes of its link. The floor ran just before each. All count. **The second host's disk never turned slow at 40,000, which is luck and no fix.** Different machines cannot show a gain of 8%; the draw above is the evidence for that.
+
+| | the least | before: quick disk, 3 runs | before: slow from second 38, 3 runs | after, 4 runs | 80,000, the members' data in memory | 80,000, all on disk |
+| --- | --- | --- | --- | --- | --- | --- |
+| **a request** | **2.1 / 3.6** | 3.8 to 4.1 / 7.8 to 8.4 | 4.6 to 4.9 / 18 to 28 | 4.2, 4.5, 4.0, 4.0 / 9.6, 9.3, 8.0, 8.0 | 9.0 / 22.4 | 30 at p50 |
+| p99 in the worst 10 s | | 8.2 to 8.9 | 32, 34, 389 | 11.7, 10.1, 8.1, 8.2 | 27.2 | |
+| served | | all | all | all | all | **93.7%** |
+| the floor | | 1.8 / 3.1 to 3.3 | 1.7 to 1.9 / 3.0 to 3.6 | 1.8 to 1.9 / 3.2 to 3.5 | | 2.2 / 4.6 |
+| a gateway recovers the senders | 0.12 | 0.39 / 2.1 | | 0.38 / 2.0 | 0.55 / 4.9 | 0.62 / 672 |
+| the frame waits for an entry | | 0.54 / 1.4 | | 0.54 / 1.4 | 0.63 / 2.3 | 0.68 / 193 |
+| **a majority fsyncs it** | | 1.28 / 3.3 | 1.4 to 1.6 / 11 to 14 | 1.30 / 3.2 | 3.2 / 10.2 | 4.6 / 173 |
+| (one write, within that) | | 0.62 / 2.1 | 0.6 to 0.7 / 6.5 to 6.8 | 0.62 / 2.1 | 0.93 / 4.1 | 1.25 / 69 |
+| (the leader's check, beside it) | | 1.18 / 3.1 | | 1.18 / 3.1 | 2.2 / 6.8 | 2.4 / 9.9 |
+| the book decides | 0.1 | 0.12 / 0.6 | | 0.12 / 0.6 | 0.30 / 2.1 | 0.40 / 3.7 |
+| the leader signs | 0.1 | 0.23 / 0.7 | | 0.23 / 0.8 | 0.29 / 2.0 | 0.36 / 3.1 |
+| the nodes' cores | | 11.1 to 11.5 | 10.8 to 11.7 | 11.5 to 12.4 | 19.6 | 17.6 |
+| MB/s; the device is busy | | 403 | | 397; 87% | 773, of which 534 to disk; 75% | 652; 90% |
+
+The least is [counted as before](where-the-time-goes.md#the-table). The stages of a quick disk are of one run in each column, the last for *after*. In the fifth column the bench's history was in memory too.
+
+| cores: in the program / in the kernel / queued for a core | 40,000, the last run | 80,000, the members' data in memory |
+| --- | --- | --- |
+| gateways, 2 and 4 | 2.80 / 1.33 / 1.11 | 5.81 / 2.15 / 5.38 |
+| the leader | 2.08 / 0.73 / 0.70 | 3.15 / 0.72 / 1.95 |
+| a follower | 0.63 / 0.38 / 0.52 | 0.90 / 0.41 / 0.80 |
+| 6 chains | 1.02 / 0.33 / 0.69 | 1.86 / 0.61 / 1.57 |
+| 3 members | 0.55 / 0.39 / 0.83 | 0.91 / 1.10 / 1.32 |
+| 2 oracles | 0.23 / 0.06 / 0.17 | 0.45 / 0.25 / 0.41 |
+| the load | 1.26 / 1.07 / 1.23 | 2.30 / 1.79 / 4.41 |
+
+**Why the slowest were slowest.** At 40,000 the trace logged nothing in three runs. In the machine's first run it logged `memory` six times, beside one second with a p99 of 25 ms. Another second had 26 ms and no line, and
+we do not know its cause: its gap of 18 ms is under the trace's limit. **At 80,000 one disk cannot hold the load**: it turned slow after 11 s, writes took up to 206 ms, and the trace logged `disk` 140 times. With the members' data
+elsewhere all is served, and cores are the limit: threads queue for 17 s a second.
 
 ## What stands in the way
 

@@ -2,7 +2,7 @@
 
 **Found:** at 40,000 requests a second a receipt takes 2.0 times the least at p50, and 2.4 times at p99, while the disk is quick. But the disk has a slow state,
 in which it takes only about 350 MB/s of new bytes, and stops for 4 ms at a time. The nodes write 300 MB/s of those. At 80,000 that state is the ceiling, and at 100,000 the cores are too.
-**Decided:** nothing changes. In the slow state p99 is about 21 ms, and no way of yielding brought it under 15. So the table holds for the release.
+**Decided:** nothing changes. In the slow state p99 is about 21 ms, and no way of yielding brought it under 15. So the table holds for the release. [A later table](spells.md#where-the-time-goes-before-and-after) has a trace of the slow spells.
 
 The table's runs are of `f030f396`, with all nodes and the load on a virtual machine with 32 cores (EPYC, no AVX-512) and one disk. Every audit was clean.
 We sampled the kernel's counters, traced every write and fsync for 10 s, and profiled for 5 s ([the scripts](where-the-time-goes.patch)). A star marks a run whose host

@@ -87,7 +87,7 @@ type Config struct {
 	// better. It is zero for a log that receipts wait for. See leadership.Judge.
 	TolerableDelay time.Duration
 
-	// CheckpointEvery and CheckpointBytes say when a checkpoint is due: when the last one is CheckpointEvery old, or
+	// CheckpointEvery and CheckpointBytes say when a checkpoint is due: at this replica's turn in each CheckpointEvery, or
 	// when CheckpointBytes of entries have been applied since.
 	CheckpointEvery time.Duration
 	CheckpointBytes int64
