@@ -132,7 +132,7 @@ The least is [counted as before](where-the-time-goes.md#the-table). The stages o
 | the load | 1.26 / 1.07 / 1.23 | 2.30 / 1.79 / 4.41 |
 
 **Why the slowest were slowest.** At 40,000 the trace logged nothing in three runs. In the machine's first run it logged `memory` six times, beside one second with a p99 of 25 ms. Another second had 26 ms and no line, and
-we do not know its cause: its gap of 18 ms is under the trace's limit. **At 80,000 one disk cannot hold the load**: it turned slow after 11 s, writes took up to 206 ms, and the trace logged `disk` 140 times. With the members' data
+we do not know its cause: its gap of 18 ms is under the trace's limit. **At 80,000 one disk cannot hold the load**: it turned slow after 11 s, writes took up to 206 ms, and the trace logged `disk` over 140 times. With the members' data
 elsewhere all is served, and cores are the limit: threads queue for 17 s a second.
 
 ## What stands in the way
