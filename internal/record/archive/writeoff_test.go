@@ -74,6 +74,10 @@ func TestTheOperatorPaysAnAdvanceUpToItsChainsSurety(t *testing.T) {
 			if paid := escrow - g.Ledger.Escrow.Uint64(); paid != due || left != advanced-due || g.Transit.Sum(g.Rules(), g.Ledger) != sum {
 				t.Errorf("%s: with sureties of %d wei, the escrow has paid %d of %d, and %d are left", s.Name, surety, paid, advanced, left)
 			}
+			escrow = g.Ledger.Escrow.Uint64()
+			if g.Transit.Clone().PayAdvances(g.Ledger); g.Ledger.Escrow.Uint64() != escrow {
+				t.Errorf("%s: with sureties of %d wei, a successor pays %d more", s.Name, surety, escrow-g.Ledger.Escrow.Uint64())
+			}
 			if advanced > 2 {
 				advances++
 			}

@@ -106,19 +106,16 @@ func (t *Transit) WriteOffPrepaid() {
 // PayAdvances has the free escrow pay the advances, which would take their accounts' next payments. It has kept the ether of each
 // honest one. A chain with a surety may have forged its own, so those get no more in all than that surety.
 func (t *Transit) PayAdvances(l *ledger.Ledger) {
-	left := make([]uint256.Int, len(t.Chains))
-	for i, c := range t.Chains {
-		if left[i] = ledger.MaxAmount; c.Surety != nil {
-			left[i] = c.Surety.Amount
-		}
-	}
 	for _, a := range t.debtors {
 		var paid uint256.Int
 		for i := range a.AdvancedOn {
 			share := &a.AdvancedOn[i]
-			due := least(least(share.Amount, left[share.Chain]), excess(a.Unfunded(), paid))
+			c, due := t.Chains[share.Chain], least(share.Amount, excess(a.Unfunded(), paid))
+			if c.Surety != nil {
+				due = least(due, excess(c.Surety.Amount, c.Borne))
+			}
 			part := t.fund(share, l.TakeFreeEscrow(due))
-			left[share.Chain] = excess(left[share.Chain], part)
+			c.Borne.Add(&c.Borne, &part)
 			paid.Add(&paid, &part)
 		}
 		a.settle(paid)

@@ -62,6 +62,8 @@ type Chain struct {
 	Owed []ledger.Account `rlp:"optional"`
 	// Book is nil before release 6.
 	Book *Book `rlp:"optional,nil"`
+	// Borne is what the escrow has paid of the chain's advances, here and in the predecessors. It is zero before release 7.
+	Borne uint256.Int `rlp:"optional"`
 
 	queue []*Payout // the pending payouts, in order
 }
