@@ -169,6 +169,7 @@ A few terms recur:
 - [gateway-garbage.md](gateway-garbage.md): A gateway reuses the memory of a call, so that it seldom collects garbage.
 - [tail.md](tail.md): The slowest requests wait for fresh memory, and for threads that queue beside idle cores.
 - [spells.md](spells.md): Each process logs the cause of a slow second. The spells were the disk and the host. Voters take turns at checkpoints.
+- [one-request.md](one-request.md): A trace of single requests finds no large stage outside the commit. Frames leave sooner, and large messages reuse their memory.
 - [load-generator.md](load-generator.md): The load is signed ahead, and its pacers stand in for each other.
 - [memory-and-ticks.md](memory-and-ticks.md): Empty tables and spare heap took the memory. The slowest threads wait behind chains.
 - [lanes.md](lanes.md): Senders are recovered and hashes computed in SIMD lanes, with our own assembly for AVX-512 and
