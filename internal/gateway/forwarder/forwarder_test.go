@@ -604,6 +604,23 @@ func TestFramesThatAreNotFullAreSpreadOverALongRoundTrip(t *testing.T) {
 	}
 }
 
+func TestNoPollRoundWaitsForItsFrameWhileTheLeaderIsNear(t *testing.T) {
+	const roundTrip, round = 5 * time.Millisecond, 200 * time.Microsecond
+	h := newHarness()
+	h.EagerFrames = eagerFrames
+	h.receive("a", forwardertest.LeaderHeartbeat(1))
+	var unanswered []*protocol.Submit
+	for range 200 {
+		h.now = h.now.Add(round)
+		if len(unanswered) == int(roundTrip/round) {
+			h.receive("a", forwardertest.Answer(unanswered[0]))
+			unanswered = unanswered[1:]
+		}
+		h.submit(1, 0)
+		unanswered = append(unanswered, expectSizes(t, h.take(), 1)...)
+	}
+}
+
 // TestAJoinedAnswerGivesEachRequestItsOwnOutcomeAfterAnOlderOneExpired has deferred requests sent again with an
 // older request whose answer was lost.
 func TestAJoinedAnswerGivesEachRequestItsOwnOutcomeAfterAnOlderOneExpired(t *testing.T) {

@@ -13,9 +13,11 @@ const (
 	maxFrameBytes = 1 << 20
 	// eagerFrames limits the frames that are sent before they are full. With this many frames or more in flight, only a
 	// full frame is sent.
-	eagerFrames = 16
-	// partialFramesPerRoundTrip sets the pace of frames that are not full; see maySendPartialFrame.
-	partialFramesPerRoundTrip = 14
+	eagerFrames = 28
+	// distantEagerFrames replaces that for a round trip of distantRoundTrip or more, in which full frames need room in the send window.
+	distantEagerFrames, distantRoundTrip = 16, 8 * time.Millisecond
+	// These set the pace of frames that are not full; see maySendPartialFrame, and journal/one-request.md.
+	partialFramesPerRoundTrip, partialFramesPerDistantRoundTrip = 28, 14
 	// firstFrameSpacing is the time between the first frames for a new leader; see isAheadOfNewLeader.
 	firstFrameSpacing = 10 * time.Millisecond
 )
@@ -55,9 +57,12 @@ func (f *Forwarder[T]) maySendPartialFrame(now time.Time) bool {
 	if len(f.inFlight) == 0 {
 		return true
 	}
-	oldest := f.inFlight[0].sent
-	newest := f.inFlight[len(f.inFlight)-1].sent
-	return len(f.inFlight) < f.EagerFrames && now.Sub(newest) >= now.Sub(oldest)/partialFramesPerRoundTrip
+	roundTrip := now.Sub(f.inFlight[0].sent)
+	limit, spacing := f.EagerFrames, roundTrip/partialFramesPerRoundTrip
+	if roundTrip >= distantRoundTrip {
+		limit, spacing = min(limit, distantEagerFrames), roundTrip/partialFramesPerDistantRoundTrip
+	}
+	return len(f.inFlight) < limit && now.Sub(f.inFlight[len(f.inFlight)-1].sent) >= spacing
 }
 
 // measureFrame returns how many requests the next frame would carry, and whether that frame would be full.
