@@ -16,6 +16,9 @@ import (
 // instead. They are read off the event loop, and sent in one message for each tick. That spares the clients, so
 // there is no such pace while nothing can be committed without the follower. Raft resumes replication by itself once the
 // follower's acknowledgements reach the entries in memory.
+//
+// On a link that carries less than that pace, old entries would crowd the new ones out. So while the leader's messages queue,
+// a follower gets little more than the log grows by.
 
 const (
 	// catchUpBytes is the least size of one message of old entries. With a tick of 5 ms it gives 200 MB/s, which is seven
@@ -23,6 +26,10 @@ const (
 	catchUpBytes = 1 << 20
 	// maxCatchUpBytes is the most. Between the two, a message is half as large again as the log's growth since the last.
 	maxCatchUpBytes = inflightBytes / 8
+	// fullLinkQueueing is the Timing.Queueing from which the leader's link counts as full.
+	fullLinkQueueing = 10 * time.Millisecond
+	// fullLinkInterval is the longest time between two messages on such a link. It gives 10 MB/s.
+	fullLinkInterval = 100 * time.Millisecond
 )
 
 // A catchUp is the leader's state for one follower that is being sent entries from the disk.
@@ -31,6 +38,7 @@ type catchUp struct {
 	next    uint64    // next is the first entry that has not been sent.
 	unacked []uint64  // unacked holds the last index of each message that is not yet acknowledged.
 	ackedAt time.Time // ackedAt is when unacked last shrank, or was last empty.
+	readAt  time.Time // readAt is when the last read began.
 	grown   int       // grown is the size of the entries that have been applied since the last read began.
 	reading bool      // reading is set while the host reads the entries from next on.
 }
@@ -88,10 +96,16 @@ func (r *Replica) sendOldEntries() {
 func (r *Replica) readOldEntries(id uint64, c *catchUp) {
 	readable := min(r.applied.Index, r.durableIndex())
 	bytes := min(max(c.grown*3/2, catchUpBytes), maxCatchUpBytes)
-	if !c.reading && c.next <= readable && len(c.unacked) < inflightBytes/bytes {
-		c.reading, c.grown = true, 0
+	if !c.reading && c.next <= readable && len(c.unacked) < inflightBytes/bytes && !r.yieldsToNewEntries(c) {
+		c.reading, c.grown, c.readAt = true, 0, r.now
 		r.host.ReadEntries(c.next, readable, bytes, func(entries []*pb.Entry) { r.sendReadEntries(id, c, entries) })
 	}
+}
+
+// yieldsToNewEntries reports whether a catch-up's next message must wait, because the leader's link is full.
+func (r *Replica) yieldsToNewEntries(c *catchUp) bool {
+	isEarly := c.grown*3/2 < catchUpBytes && r.now.Sub(c.readAt) < fullLinkInterval
+	return isEarly && r.Timing().Queueing >= fullLinkQueueing && !r.awaitsCatchUp()
 }
 
 // awaitsCatchUp reports whether the voters that keep up with this leader are no majority.

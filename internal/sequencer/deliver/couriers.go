@@ -25,8 +25,6 @@ const (
 	promptFor = time.Second
 	// lateTick is the time between two ticks that shows that the leader was held up, so that answers may wait unread.
 	lateTick = 15 * time.Millisecond
-	// leastRoundTripRise is by how much couriers.leastRoundTrip may rise in each tick, so that it follows a slower route.
-	leastRoundTripRise = 2 * time.Microsecond
 	// maxErrands bounds the messages that wait for a courier's book. It is two rounds for as many nodes as a network can have.
 	maxErrands = 1024
 )
@@ -37,8 +35,6 @@ type couriers struct {
 	tickedAt  time.Time // when TakeBackOverdue last ran
 	wasHeldUp bool      // that call did nothing, since it came late
 	takenBack uint64
-	// leastRoundTrip is about the least recent one to the followers, and queueing is by how much the last one was longer.
-	leastRoundTrip, queueing time.Duration
 
 	errands []errand // those that this replica has got as a courier, oldest first
 }
@@ -62,7 +58,7 @@ type sentErrand struct {
 // heartbeat interval more, and the leader's legs and the Pong still come before the chain counts as unhealthy (G14). But
 // while the leader's own messages queue, its legs would be no quicker, and would lengthen the queue.
 func (ls *Streams) patience(n *nodeStream) time.Duration {
-	return min(ls.tuning.SilenceLimit/2+2*ls.queueing, ls.tuning.LagLimit/2) - n.node.LeastRoundTrip()
+	return min(ls.tuning.SilenceLimit/2+2*ls.replica.Timing().Queueing, ls.tuning.LagLimit/2) - n.node.LeastRoundTrip()
 }
 
 // chooseRoute chooses the way of a node's next legs. It keeps the present one while any are unconfirmed, since those would have
@@ -70,7 +66,7 @@ func (ls *Streams) patience(n *nodeStream) time.Duration {
 func (ls *Streams) chooseRoute(now time.Time, chain int, n *nodeStream) {
 	ls.routedAt = now
 	unanswered := n.node.Unanswered(now)
-	isQueued := n.courier == "" && unanswered < min(2*ls.queueing, ls.patience(n)*3/4)
+	isQueued := n.courier == "" && unanswered < min(2*ls.replica.Timing().Queueing, ls.patience(n)*3/4)
 	if ls.leading && (unanswered == 0 || isQueued) {
 		n.reroute(ls.chooseCourier(now, chain, n))
 	}
@@ -78,7 +74,8 @@ func (ls *Streams) chooseRoute(now time.Time, chain int, n *nodeStream) {
 
 // chooseCourier returns the follower that should forward a node's legs, or "". The chains are spread over the followers.
 func (ls *Streams) chooseCourier(now time.Time, chain int, n *nodeStream) string {
-	isFar := 2*ls.leastRoundTrip >= ls.patience(n)
+	links := ls.replica.Timing()
+	isFar := 2*(links.RoundTrip-links.Queueing) >= ls.patience(n)
 	if isFar || now.Before(n.directUntil) || ls.book.Genesis().Chains[chain].IsEVM() {
 		return ""
 	}
@@ -127,13 +124,6 @@ func (ls *Streams) blameCourier(now time.Time, n *nodeStream) {
 
 // TakeBackOverdue sends the legs that couriers have not brought in time. Call it in each tick.
 func (ls *Streams) TakeBackOverdue(now time.Time) {
-	roundTrip := ls.replica.Timing().RoundTrip
-	if ls.leastRoundTrip == 0 {
-		ls.leastRoundTrip = roundTrip
-	}
-	ls.leastRoundTrip = min(ls.leastRoundTrip+leastRoundTripRise, roundTrip)
-	ls.queueing = roundTrip - ls.leastRoundTrip
-
 	ls.wasHeldUp = now.Sub(ls.tickedAt) > lateTick && !ls.wasHeldUp
 	ls.tickedAt = now
 	for chain, n := range ls.nodes {

@@ -16,6 +16,8 @@ const (
 	electionsUntilLost = 4
 	// quickStatusInterval is that of a log which tolerates no delay. It gives a Floor two samples in each slot.
 	quickStatusInterval = 45 * time.Millisecond
+	// leastTripRise divides the time that passes, to give by how much the least round trip may rise. So it follows a longer route.
+	leastTripRise = 1000
 	// never stands for the time in which too few replicas would answer.
 	never = time.Hour
 )
@@ -74,6 +76,7 @@ type Links struct {
 	usualWrite  Floor // usualWrite is the floor of this replica's writes.
 
 	roundTrip, writeTime, jitter time.Duration // These are described at Timing.
+	leastTrip                    time.Duration // leastTrip is about the least recent roundTrip, or 0 before the first.
 }
 
 // writeTimes measures the replica's own disk.
@@ -133,6 +136,7 @@ func (l *Links) Measure(silence, passed time.Duration) {
 	if measured := l.ofMajority(0, l.ifHeard(func(p *Link) time.Duration { return p.roundTrip })); measured != never {
 		// The rise is gradual, because a peer that resumes from a pause answers old envelopes.
 		l.roundTrip = min(measured, l.roundTrip+4*passed)
+		l.leastTrip = min(cmp.Or(l.leastTrip, measured)+passed/leastTripRise, measured)
 		l.writeTime = l.ofMajority(l.ownWrites.usual, l.ifHeard(func(p *Link) time.Duration { return p.writeTime }))
 	}
 }
@@ -170,13 +174,15 @@ type Timing struct {
 	Jitter time.Duration
 	// RoundTrip is the time in which a majority has answered this replica, not counting their disks.
 	RoundTrip time.Duration
+	// Queueing is the part of RoundTrip by which it exceeds the least of about the last minute, as it does on a full link.
+	Queueing time.Duration
 	// WriteTime is the time in which the disks of a majority have finished a write.
 	WriteTime time.Duration
 }
 
 // Timing returns the present Timing.
 func (l *Links) Timing() Timing {
-	return Timing{Jitter: l.jitter, RoundTrip: l.roundTrip, WriteTime: l.writeTime}
+	return Timing{Jitter: l.jitter, RoundTrip: l.roundTrip, Queueing: max(l.roundTrip-l.leastTrip, 0), WriteTime: l.writeTime}
 }
 
 // ofMajority returns the least time within which a majority of the voters lie, given this replica's own.
