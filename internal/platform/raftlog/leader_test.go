@@ -377,3 +377,41 @@ func TestALeaderThatIsRemovedWaitsForASlowSuccessorOnce(t *testing.T) {
 		t.Fatalf("the leader waited for %v", waited)
 	}
 }
+
+func TestACatchUpYieldsToNewEntriesWhileTheLeadersLinkIsFull(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		e := elect(t, 100_000)
+		e.acknowledge(2, e.Position().Last.Index)
+		// The followers are far away in both cases, but only a full link makes their round trips rise.
+		roundTrip := 30 * time.Millisecond
+		step := func() {
+			e.tick()
+			if clock := e.clock(); clock > roundTrip {
+				echo := uint64((clock - roundTrip).Microseconds())
+				e.Receive(e.now, "second", &protocol.Raft{Incarnation: 2, ToIncarnation: e.incarnation, Echo: echo})
+				e.Receive(e.now, "third", &protocol.Raft{Incarnation: 3, ToIncarnation: e.incarnation, Echo: echo})
+			}
+		}
+		for range 20 {
+			step()
+		}
+		if isFull {
+			roundTrip *= 2
+		}
+		for range 20 {
+			step()
+		}
+		e.rejectProbe(3, 1)
+		const ticks, newBytes = 100, 128 << 10
+		for range ticks {
+			step()
+			e.Propose(make([]byte, newBytes))
+			e.acknowledge(3, e.sent(3))
+			e.acknowledge(2, e.Position().Last.Index)
+		}
+		got, grown := e.host.readBytes, ticks*newBytes
+		if isFull && (got < grown*5/4 || got > 2*grown) || !isFull && got < (ticks-1)*catchUpBytes {
+			t.Errorf("the link is full: %t; the follower got %d bytes while the log grew by %d", isFull, got, grown)
+		}
+	}
+}
