@@ -55,6 +55,9 @@ The 40 ms are half of `silence_limit`, so that on calm links a courier's failure
 **It costs** a hop for each leg, also for readers of `sequenced`. A courier that fails holds legs for up to 40 ms, or 150 on full links. If all sequencers are lost just then,
 and stay away for 25 s, the receipts of those milliseconds break and are paid too (G22). On full links, large penalties may be off sale for that moment.
 
+On separate machines with links of 87 MB/s, a flood was served at 52,000 a second, with 1,500 bytes a request. The first couriers gave 42,000 to 45,000 there. At 100,000 a second
+with no cap, and a chain that was stopped for 40% of the time, all were served, with 1,824 bytes each. Each figure is from one run.
+
 ## Entries passed on
 
 The leader makes the slower follower's message as ever, and puts it inside the quicker one's, without the entries. It withholds its own copy until that is acknowledged. If a commit is overdue,

@@ -1286,7 +1286,7 @@ The command removes the last three from a bug that is no longer open.
 | 4550 | [Couriers are blamed for a slow chain, and for the leader's full link](4550-couriers-are-blamed-for-a-slow-chain.md) | fixed |
 | 4551 | [A leader that is slow most of the time keeps the lead](4551-a-leader-that-is-often-slow-keeps-the-lead.md) | fixed |
 | 4552 | [Two tests of the simulation rest on a rare draw](4552-two-tests-rest-on-a-rare-draw.md) | fixed |
-| 4553 | [A follower's catch-up fills the leader's link](4553-a-catch-up-fills-the-leaders-link.md) | open |
+| 4553 | [A follower's catch-up fills the leader's link](4553-a-catch-up-fills-the-leaders-link.md) | partly fixed |
 | 4590 | [After a flood, the load generator keeps getting `nonce_too_low`](4590-generator-loses-track-of-nonces.md) | fixed |
 | 4591 | [A renewed bundle loses the mark of a whole bundle](4591-renewed-bundle-loses-its-mark.md) | fixed |
 | 4592 | [Retries multiply the load while every gateway is unavailable](4592-retries-multiply-an-outage.md) | fixed |
