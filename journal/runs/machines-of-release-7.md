@@ -70,3 +70,55 @@ It took 33 minutes and 57 core-hours. Every audit was clean, and no promise brok
 | `50d6022b`, in which followers forward the legs | 100 | All served, at 36 / 108 ms, with 2,041 bytes a request against 2,296. The leader took legs back 12 times a second. |
 | with a first trial of passing entries on | 100 | 93.5% served, at 97 / 870 ms, with 1,976 bytes. Its leader's host withheld up to 2.6 cores. |
 | the same | 100, capped | 67 served, with 1,500 bytes, and 1,200 at 30. |
+
+## The second set: the changes, each by itself
+
+It had 18 machines, with four gateways and four generators. *Capped* now means 87 MB/s. The lead was handed to the same sequencer before each run. Every audit was clean, and no promise broke.
+[The leader's link](../the-leaders-link.md) and [the grants](../grants.md) describe the designs. Trials that did not land have no commit here.
+
+### The leader's link, at 100,000 a second
+
+The rows are in the order of the runs. The floor, after the third, had a p50 of 9 and a p99 of 46 ms at three generators, and 30 and 153 at one whose host was starved.
+
+| build | served | receipts, ms | replication, ms | the leader's bytes a request | hosts |
+| --- | --- | --- | --- | --- | --- |
+| legs and entries passed on, second trial | all | 36 / 291 | 10 / 47 | 1,220 | |
+| `40516146` | all | 24 / 109 | 7 / 17 | 2,291 | |
+| the second trial | all | 45 / 359 | 13 / 78 | 1,324 | a starved follower passed many entries on |
+| the third trial, which prefers the quicker follower | 99.6% | 27 / 128 | 8 / 53 | 1,340 | a starved chain |
+| only legs, with that trial's patience | 98.5% | 26 / 545 | 7 / 25 | 1,946 | a starved chain and generator |
+| `40516146` | all | 19 / 125 | 4 / 15 | 2,300 | a starved chain |
+| the third trial | all | 25 / 98 | 7 / 22 | 1,081 | |
+| only legs, as in `049c29c5` | all | 30 / 285 | 9 / 82 | 1,824 | we stopped a chain 40% of the time for 10 s; the leader lost 1 core |
+| `40516146` | 74% | 109 / 1,606 | 27 / 221 | 2,252 | the same, but the leader lost 2.7 cores, so it compares with nothing |
+
+At 40,000, the second trial took 10.9 / 27 ms with 1,064 bytes, and `40516146` took 10.8 / 22 with 2,332.
+
+These runs found two faults of the forwarded legs, which `049c29c5` mends. The leader took any late Pong for a slow follower, and sent the legs again itself.
+So a starved chain got 24 to 38% of its legs twice, against 3% before, and lagged. And a leader whose own link was full took the legs back just when it could least afford them.
+
+### Floods
+
+The leader is killed at the bar, and stays dead unless the row says otherwise. Rates are thousands served in each second of the flood. All was normal within 1 s of its end, except in the third row.
+
+| build | offered | served | receipts, ms | gap, ms |
+| --- | --- | --- | --- | --- |
+| grants, as in `24d55f8e` | 75, capped | 35 38 43 46 41 42 40 41 40 38 \| 54 56 55 56 54 55 52 | 87 / 821 | 86 |
+| the same | 150, capped | 32 43 43 45 45 49 47 45 42 42 \| 57 51 57 50 57 57 53 | 109 / 721 | 125 |
+| with the mended legs; the old leader returns after 8 s | 150, capped | 30 43 45 50 52 54 51 52 52 51 \| 56 60 62 60 68 64 65 72 56 **24 3 9 5 4 4 8** | 118 / 2,613 | 821 |
+| grants, as in `24d55f8e` | 200 | 149 175 154 158 144 171 142 144 134 148 \| 131 108 120 115 108 107 101 | 106 / 762 | 18 |
+| `d4546299` | 200 | 121 142 137 125 137 131 149 130 \| 126 127 121 143 168 159 138 | 87 / 571 | 62 |
+| with wider grants | 200 | 158 165 151 158 146 93 124 127 \| 139 134 128 131 127 105 113 | 134 / 530 | 49 |
+| `d4546299` | 200 | 141 141 138 168 159 174 169 160 \| 105 137 143 123 128 105 129 | 109 / 727 | 137 |
+| with wider grants | 200 | 143 185 175 156 180 188 161 156 \| 106 133 127 122 113 122 112 | 146 / 662 | 84 |
+
+Wider grants served the same, 139,000 on average, and doubled the wait for the leader. The third row is [bug 4650](../bugs/4650-a-catch-up-takes-the-leaders-link.md).
+
+### Faults
+
+| build | load and faults | result |
+| --- | --- | --- |
+| the second trial of the link | 70: followers paused, killed, emptied and starved; the leader paused, and twice killed beside a paused follower | 0.4% refused, all when the leader died as a follower woke from 4 s. That gap was 1.2 s. |
+| the same | 60: cuts between followers, from them to the chains and from the leader to one; a follower's slow link and disk; loss of power on the leader, then on all sequencers | Refusals only for 3 s and 8 s after the losses of power. The longest gap was 3.5 s. |
+| grants | 60: one gateway 150 ms away, one on a slow link, one-way cuts between the leader and gateways; 20 ms of delay, 2% loss and slow disks on all sequencers | 1.8% refused: with the slow disks, while the leader's host withheld up to 4 cores, and for 4 s by the distant gateway. |
+| grants, beside release 6 in every role | 50 to 170: the leader is killed, and four nodes are upgraded | Outside the floods, 6,000 were refused, when a chain restarted. In a flood, release 6's gateways served about twice as much as the new ones. |
