@@ -112,7 +112,7 @@ The leader is killed at the bar, and stays dead unless the row says otherwise. R
 | `d4546299` | 200 | 141 141 138 168 159 174 169 160 \| 105 137 143 123 128 105 129 | 109 / 727 | 137 |
 | with wider grants | 200 | 143 185 175 156 180 188 161 156 \| 106 133 127 122 113 122 112 | 146 / 662 | 84 |
 
-Wider grants served the same, 139,000 on average, and doubled the wait for the leader. The third row is [bug 4650](../bugs/4650-a-catch-up-takes-the-leaders-link.md).
+Wider grants served the same, 139,000 on average, and doubled the wait for the leader. The third row is [bug 4553](../bugs/4553-a-catch-up-fills-the-leaders-link.md).
 
 ### Faults
 
@@ -122,3 +122,17 @@ Wider grants served the same, 139,000 on average, and doubled the wait for the l
 | the same | 60: cuts between followers, from them to the chains and from the leader to one; a follower's slow link and disk; loss of power on the leader, then on all sequencers | Refusals only for 3 s and 8 s after the losses of power. The longest gap was 3.5 s. |
 | grants | 60: one gateway 150 ms away, one on a slow link, one-way cuts between the leader and gateways; 20 ms of delay, 2% loss and slow disks on all sequencers | 1.8% refused: with the slow disks, while the leader's host withheld up to 4 cores, and for 4 s by the distant gateway. |
 | grants, beside release 6 in every role | 50 to 170: the leader is killed, and four nodes are upgraded | Outside the floods, 6,000 were refused, when a chain restarted. In a flood, release 6's gateways served about twice as much as the new ones. |
+| `5f720cea`, with both changes | 60: one gateway 150 ms away; one-way cuts from sequencers to the chains, and of two leaders; loss of power on all sequencers | The cuts refused nothing. The distant gateway refused for 3 s. The loss of power left a gap of 2.9 s, and refusals for 7 s. |
+| the same | 170: a gateway paused, one killed, the leader paused, a follower killed. Then 70: the leader killed as a follower wakes from 4 s; a disk emptied; a chain killed | 98 to 188 served in each second of the flood, and 1 to 3 refused in the 3 s after it. The longest gap was 1.1 s, at the leader's death. |
+| the same, beside release 6 in every role | 50 to 170, and 70: release 6's leader is killed, a follower paused, two nodes upgraded | Outside the flood, 8,000 were refused, when a chain restarted. In it, 52 to 80 were served, by a leader of release 6 that had lost 3.3 cores. |
+
+### The catch-up
+
+These two ran in turn, with 150 offered on capped links, and the old leader back after 8 s. The rates begin 2 s before the dip, and the flood ends at the bar.
+
+| build | served | needless changes of leader | gap, ms | receipts, ms | normal after the flood |
+| --- | --- | --- | --- | --- | --- |
+| a trial that paces the catch-up | 55 59 25 25 17 24 25 18 22 \| 27 31 **15 7 13** 30 | 0 | 363 | 128 / 1,034 | 6 s |
+| `5f720cea` | 69 58 **13 7 1 5 6 9 6** \| 33 30 30 30 | 1 | 1,120 | 130 / 1,831 | 1 s |
+
+In the earlier run, the returning replica received 66 to 74 of the 87 MB/s, and the follower that made the majority 5 to 12.
