@@ -76,13 +76,31 @@ Five gateways, one run each, with clean audits. The leader is killed at the bar.
 | grants | 200,000, other hosts | 149 175 154 158 144 171 142 144 134 148 \| 131 108 120 115 108 107 101 | 106 / 762 |
 
 On the capped links each gateway served 11,000 to 13,000, and all was normal within a second. Nobody knows those hosts' capacity in each second, so these
-runs do not prove the target of 90%. In the last, the successor's loop was only 72% busy.
+runs do not prove the target of 90%. In the last, the successor's loop was only 72% busy, so we tried a slack of three pauses, in turn, twice each, at 200,000.
+It served 133,000 and 145,000, against 137,000 and 141,000, and doubled the median round trip, from 55 to 100 ms. We kept one and a half. Single seconds
+had 105,000 to 174,000, so **the target of 90% in every second is not shown**.
 
 ## On one machine
 
+The sequencers share two cores, and the leader is killed 6.4 s into a flood of 11 s. Two such networks ran side by side on 32 cores, before and with the grants in turn.
+A cell has the mean thousands served from the second second on, and the receipts' p99 in ms. The last pair does not count for latency.
+
+| cores withheld, mean | 65,000 offered: before | grants | 130,000: before | grants |
+| --- | --- | --- | --- | --- |
+| 0.4 and 1.8 | 43; 1,040 | 35; 645 | 35; 1,683 | 32; 1,769 |
+| 0.4 and 1.4 | 44; 1,421 | 42; 819 | 33; 1,491 | 39; 899 |
+| 3.5 and 8.8 | 25; 1,245 | 24; 1,253 | 25; 4,211 | 23; 2,105 |
+
+So the waits are mostly shorter, and the rate is no higher: it was lower in five cells of six, each time with more cores withheld. In the same turns, three cases of
+`TestOverloadFigures` ran at once. That was too much for the machine, whose capacities fell to about 10,000, so their rates say little. The light client lost 44 requests
+before, and none with the grants. Two of the nine cases before the grants failed, and we did not keep the reason.
+
+`overload.json`, with 500,000 accounts and the sequencers on two cores of a busy host, served 37,000 to 64,000 a second, with receipts of at most 743 ms. At 40,000 a second
+nothing was refused through a kill and a pause of the leader, a stall of 0.7 s, and 3 s at a distance of 30 ms.
+
 `bursts.json`, shortened to three bursts, had no refusal. With the sequencers on two cores, 20,000 a second had none in either mix with release 6, and 100,000 were
 refused in part, with clean audits. Behind a leader of release 6, receipts then took up to 3 s, and the lead moved twice. That was with 16,384 units in place of a
-grant, which we then halved. `TestInOverloadTheFloodIsRefusedAndOthersAreServed` passed with the race detector, also on eight cores beside eight busy loops.
+grant, which we then halved: they now take up to 1.3 s, and the lead still moved twice. `TestInOverloadTheFloodIsRefusedAndOthersAreServed` passed with the race detector, also on eight cores beside eight busy loops.
 
 ## What stands in the way
 

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** slow or stopped
-- **Known issue:** Beyond the capacity of separate machines, the rate served varies by up to a seventh from second to second, and a flood's first requests can wait over a second (G16).
+- **Known issue:** Beyond the capacity of separate machines, the rate served varies by up to a quarter from second to second, and a flood's first requests can wait over a second (G16).
 - **No test:** What is left takes a flood on separate machines.
 - **Found by:** an independent check on separate machines
 - **How it showed:** With 90,000 a second offered for a minute, about 62,000 were served, while the leader was half idle.
