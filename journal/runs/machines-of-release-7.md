@@ -126,13 +126,52 @@ Wider grants served the same, 139,000 on average, and doubled the wait for the l
 | the same | 170: a gateway paused, one killed, the leader paused, a follower killed. Then 70: the leader killed as a follower wakes from 4 s; a disk emptied; a chain killed | 98 to 188 served in each second of the flood, and 1 to 3 refused in the 3 s after it. The longest gap was 1.1 s, at the leader's death. |
 | the same, beside release 6 in every role | 50 to 170, and 70: release 6's leader is killed, a follower paused, two nodes upgraded | Outside the flood, 8,000 were refused, when a chain restarted. In it, 52 to 80 were served, by a leader of release 6 that had lost 3.3 cores. |
 
+The distant gateway is no fault of the grants: `40516146` refused as much in the same case, 23,000 requests in 4 s. We did not find the cause. It may be TCP, which needs seconds to fill a longer path.
+
 ### The catch-up
 
 These two ran in turn, with 150 offered on capped links, and the old leader back after 8 s. The rates begin 2 s before the dip, and the flood ends at the bar.
 
 | build | served | needless changes of leader | gap, ms | receipts, ms | normal after the flood |
 | --- | --- | --- | --- | --- | --- |
-| a trial that paces the catch-up | 55 59 25 25 17 24 25 18 22 \| 27 31 **15 7 13** 30 | 0 | 363 | 128 / 1,034 | 6 s |
+| pacing, as in `4d8dc3ff` | 55 59 25 25 17 24 25 18 22 \| 27 31 **15 7 13** 30 | 0 | 363 | 128 / 1,034 | 6 s |
 | `5f720cea` | 69 58 **13 7 1 5 6 9 6** \| 33 30 30 30 | 1 | 1,120 | 130 / 1,831 | 1 s |
 
 In the earlier run, the returning replica received 66 to 74 of the 87 MB/s, and the follower that made the majority 5 to 12.
+
+## Where the time goes, after the changes
+
+The build is `d851c934`, which lacks only the pacing of those changes. The runs at 100,000 were in turn with the floor and with `40516146`. Two generators' hosts withheld 1.4 to 3 of their 5 cores throughout.
+
+| offered each second | 40,000 | 100,000 | 100,000, again | `40516146` at 100,000 |
+| --- | --- | --- | --- | --- |
+| **a receipt** | **14 / 60** | **19 / 84** | **28 / 762** | 18 / 112 |
+| served | all | all | **96%** | all |
+| the floor, by generator | 6 to 19 / 21 to 58 | 8 to 28 / 29 to 104 | | |
+| from the busiest gateway to the leader and back | 6.8 / 16 | 10 / 24 | 14 / 331 | |
+| the frame waits for an entry | 0.3 / 1.3 | 0.3 / 1.5 | 0.4 / 11 | 0.4 / 2.0 |
+| a majority fsyncs it | 3.2 / 7.4 | 4.6 / 13 | 6.8 / 48 | 4.7 / 13 |
+| it waits for a permit | 0 / 0 | 0 / 1.3 | 0 / 17 | 0 / 0 |
+| the book decides; the leader signs | 0.2 / 0.9; 0.2 / 0.8 | 0.3 / 1.3; 0.2 / 1.2 | 0.3 / 2.5; 0.3 / 2.4 | 0.3 / 1.6; 0.2 / 1.4 |
+| the leader's bytes a request | 1,754 | 1,724 | 1,776 | 2,300 |
+| its loop is busy | 45% | 55% | 57% | 58% |
+| its cores, as above | 1.7 / 1.8 / 0.3 / 0.3 / 3.7 | 2.2 / 1.8 / 0.3 / 0.1 / 3.4 | 2.2 / 1.7 / 0.3 / 0.7 / 2.8 | 2.3 / 1.9 / 0.3 / 0.3 / 3.0 |
+
+The slowest requests of the first two runs spent most of their time outside the gateway's wait for the leader, and the floor's were slowest at the starved generators.
+In the third, the leader's host withheld 2.7 to 2.9 cores for two seconds, in which 65,000 a second were served.
+
+## The answers
+
+The two sets took 130 core-hours. All 48 audits were clean, and no promise broke. One more run was lost before its audit.
+
+1. Up to 100,000 a second, the time goes into hops and starved hosts. The ceiling is 135,000 to 190,000, by the hosts, before the changes and after. The leader's link and its loop set it together.
+2. Before, a flood's receipts took 1.1 to 2.0 s at p99, and gateways were served unevenly. With the grants they take 0.6 to 0.8 s, and all is normal within 1 s. Bug 4103 repeated on neither build.
+3. Yes, in one run.
+4. By target:
+   - **90% of what the floor carries, up to 100,000: met**, with all and 96% served. `40516146` met it too, in five runs of seven. The other two had a starved chain and a starved leader.
+   - **1,200 bytes a request: missed**, with 1,720 to 1,780. The trials that passed entries on sent 1,060 to 1,340, and did not land. On a full link, the forwarded legs raise the rate from about 43,000 to 52,000, against the first version of them.
+   - **90% of the capacity in every second of a flood: missed.** On capped links, the worst second after the first had about 70 to 90% of the best with both followers, and a leader's death mostly made no dip.
+     Without a cap, the worst second had 60 to 75% of the best. A sequencer that returns still costs over half of the rate on a full link, with pacing too.
+   - **Normal 2 s after a flood: met**, except around such a return: 3 and 6 s on full links, and 3 s in the flood with four faults.
+
+Not tested: 1.5 and 3 times the uncapped ceiling, floods with losses of power, empty disks of members, EVM chains, and runs of over 100 s.
