@@ -122,7 +122,7 @@ Wider grants served the same, 139,000 on average, and doubled the wait for the l
 | the same | 60: cuts between followers, from them to the chains and from the leader to one; a follower's slow link and disk; loss of power on the leader, then on all sequencers | Refusals only for 3 s and 8 s after the losses of power. The longest gap was 3.5 s. |
 | grants | 60: one gateway 150 ms away, one on a slow link, one-way cuts between the leader and gateways; 20 ms of delay, 2% loss and slow disks on all sequencers | 1.8% refused: with the slow disks, while the leader's host withheld up to 4 cores, and for 4 s by the distant gateway. |
 | grants, beside release 6 in every role | 50 to 170: the leader is killed, and four nodes are upgraded | Outside the floods, 6,000 were refused, when a chain restarted. In a flood, release 6's gateways served about twice as much as the new ones. |
-| `5f720cea`, with both changes | 60: one gateway 150 ms away; one-way cuts from sequencers to the chains, and of two leaders; loss of power on all sequencers | The cuts refused nothing. The distant gateway refused for 3 s. The loss of power left a gap of 2.9 s, and refusals for 7 s. |
+| `5f720cea`, with both changes | 60: one gateway 150 ms away; one-way cuts from sequencers to the chains, of the leader, and of a follower; loss of power on all sequencers | The cuts refused nothing. The distant gateway refused for 3 s. The loss of power left a gap of 2.9 s, and refusals for 7 s. |
 | the same | 170: a gateway paused, one killed, the leader paused, a follower killed. Then 70: the leader killed as a follower wakes from 4 s; a disk emptied; a chain killed | 98 to 188 served in each second of the flood, and 1 to 3 refused in the 3 s after it. The longest gap was 1.1 s, at the leader's death. |
 | the same, beside release 6 in every role | 50 to 170, and 70: release 6's leader is killed, a follower paused, two nodes upgraded | Outside the flood, 8,000 were refused, when a chain restarted. In it, 52 to 80 were served, by a leader of release 6 that had lost 3.3 cores. |
 
@@ -165,13 +165,13 @@ In the third, the leader's host withheld 2.7 to 2.9 cores for two seconds, in wh
 The two sets took 130 core-hours. All 48 audits were clean, and no promise broke. One more run was lost before its audit.
 
 1. Up to 100,000 a second, the time goes into hops and starved hosts. The ceiling is 135,000 to 190,000, by the hosts, before the changes and after. The leader's link and its loop set it together.
-2. Before, a flood's receipts took 1.1 to 2.0 s at p99, and gateways were served unevenly. With the grants they take 0.6 to 0.8 s, and all is normal within 1 s. Bug 4103 repeated on neither build.
+2. Before, a flood's receipts took 1.1 to 2.0 s at p99, and gateways were served unevenly. With the grants they take 0.6 to 0.8 s, and all is normal within 1 s, unless a sequencer returns. Bug 4103 repeated on neither build.
 3. Yes, in one run.
 4. By target:
-   - **90% of what the floor carries, up to 100,000: met**, with all and 96% served. `40516146` met it too, in five runs of seven. The other two had a starved chain and a starved leader.
+   - **90% of what the floor carries, up to 100,000: met**, with all and 96% served. `40516146` met it too, in four runs of six. The other two had a starved chain and a starved leader.
    - **1,200 bytes a request: missed**, with 1,720 to 1,780. The trials that passed entries on sent 1,060 to 1,340, and did not land. On a full link, the forwarded legs raise the rate from about 43,000 to 52,000, against the first version of them.
-   - **90% of the capacity in every second of a flood: missed.** On capped links, the worst second after the first had about 70 to 90% of the best with both followers, and a leader's death mostly made no dip.
-     Without a cap, the worst second had 60 to 75% of the best. A sequencer that returns still costs over half of the rate on a full link, with pacing too.
+   - **90% of the capacity in every second of a flood: missed.** On capped links, the worst second after the first had 65 to 86% of the best with both followers, and a leader's death mostly made no dip.
+     Without a cap, the worst second had 58 to 72% of the best. A sequencer that returns still costs over half of the rate on a full link, with pacing too.
    - **Normal 2 s after a flood: met**, except around such a return: 3 and 6 s on full links, and 3 s in the flood with four faults.
 
 Not tested: 1.5 and 3 times the uncapped ceiling, floods with losses of power, empty disks of members, EVM chains, and runs of over 100 s.
