@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/sequencer/grant"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 const ms = time.Millisecond
@@ -338,5 +339,22 @@ func TestABurstIsNotShedWhereTheCapacityIsUnknown(t *testing.T) {
 		burst := m.percent(300)
 		m.run(250*ms, burst)
 		m.wantServed("in a burst", burst, time.Second)
+	})
+}
+
+// TestAStepOfLoadFarFromTheLeaderIsNotShed has large requests, at under half of the capacity.
+func TestAStepOfLoadFarFromTheLeaderIsNotShed(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 2)
+	m.beatEvery, m.capacity, m.distance = 25, 200, 260*ms
+	m.run(time.Second, m.crowd(2, 1, 50, 1))
+	step := m.crowd(50, 1, 10, 1)
+	step.resize(16)
+	m.run(3*time.Second, step)
+	knownbug.Expect(t, 4530, func() error {
+		if step.refused > 0 {
+			return fmt.Errorf("%d calls are refused below the capacity (G16)", step.refused)
+		}
+		return nil
 	})
 }
