@@ -1299,8 +1299,9 @@ The command removes the last three from a bug that is no longer open.
 | 4615 | [One member's key can give a successor any ledger](4615-one-members-word-for-the-cashbook.md) | fixed |
 | 4616 | [`remove-chain` counts the ether that a contract has passed on as that contract's](4616-remove-chain-pays-an-emptied-contract.md) | fixed |
 | 4617 | [`finish-upgrade` fails in every successor](4617-finish-upgrade-fails-in-a-successor.md) | fixed |
-| 4618 | [A block is not mended if garbled sectors overlap in most of its copies](4618-garbled-sectors-that-overlap.md) | open |
+| 4618 | [A block is not mended if garbled sectors overlap in most of its copies](4618-garbled-sectors-that-overlap.md) | fixed |
 | 4630 | [With a large ledger, an empty oracle never catches up](4630-a-large-ledger-keeps-an-empty-oracle-out.md) | fixed |
 | 4631 | [Every member and oracle writes the whole ledger every 15 s](4631-a-large-ledger-is-written-every-15-s.md) | fixed |
+| 4670 | [A block is not mended if many sectors of one log record each survive on only one disk](4670-many-sectors-that-each-survive-once.md) | open |
 
 <!-- end of generated -->

@@ -34,6 +34,8 @@ type Remains struct {
 	Length int
 	// Sum is the checksum in the record's header, and Seed is its initial value on that disk.
 	Sum, Seed uint32
+	// ToPage is the distance from the record's first byte to the start of a page on that disk, if Length is known.
+	ToPage uint16
 }
 
 // Matches reports whether some bytes have the record's checksum.
@@ -66,6 +68,7 @@ func (l *Log) Remains(number uint64) (r Remains) {
 		}
 		if header := r.Bytes[start-hole.start:]; int64(binary.LittleEndian.Uint32(header)) == length {
 			r.Length, r.Sum, r.Seed = int(length), binary.LittleEndian.Uint32(header[4:]), s.checksum(number)
+			r.ToPage = uint16(pageEnd(start+headerBytes) - start - headerBytes)
 		}
 	}
 	return r

@@ -40,16 +40,20 @@ func (l *Log) Mend(ctx context.Context, number uint64, peers []Peer) []byte {
 			return err
 		})
 	}
-	return Combine(copies, own.Matches)
+	return Combine(copies, own.Matches, int(own.ToPage))
 }
 
 // Combine returns the record that matches, from damaged copies of one length, or nil. It lets the copies vote. A lost sector
-// reads as zeros, and two of them agree, so in a second round zeros have no vote.
-func Combine(copies [][]byte, matches func([]byte) bool) []byte {
+// reads as zeros, and two of them agree, so in a second round zeros have no vote. Garbled sectors that overlap leave no
+// majority at all, so at last it splices the copies. pageStarts are places in the record where a page is known to begin on some disk.
+func Combine(copies [][]byte, matches func([]byte) bool, pageStarts ...int) []byte {
 	if record := combineByVotes(copies, matches, true); record != nil {
 		return record
 	}
-	return combineByVotes(copies, matches, false)
+	if record := combineByVotes(copies, matches, false); record != nil {
+		return record
+	}
+	return splice(copies, matches, pageStarts)
 }
 
 // combineByVotes takes each byte from most of the copies. Where they have no majority, it tries each copy's bytes.

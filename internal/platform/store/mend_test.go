@@ -28,6 +28,7 @@ func TestLostSectorsThatOverlapDoNotOutvoteAnIntactCopy(t *testing.T) {
 	}
 }
 
+// Guarantees: G23.
 func TestGarbledSectorsThatOverlapAreMended(t *testing.T) {
 	const sector = 4096
 	random, record := rand.NewChaCha8([32]byte{}), make([]byte, 3*sector)
@@ -37,8 +38,81 @@ func TestGarbledSectorsThatOverlapAreMended(t *testing.T) {
 		copies = append(copies, slices.Clone(record))
 		_, _ = random.Read(copies[len(copies)-1][start : start+sector])
 	}
-	knownbug.Expect(t, 4618, func() error {
-		if Combine(copies, func(b []byte) bool { return bytes.Equal(b, record) }) == nil {
+	if Combine(copies, func(b []byte) bool { return bytes.Equal(b, record) }) == nil {
+		t.Error("the record is gone, although each of its bytes is on some disk")
+	}
+}
+
+// damageSectors returns a record and its copies, each with up to three lost sectors, such that every byte survives.
+func damageSectors(seed uint64) (record []byte, copies [][]byte, toPage int) {
+	source := rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)})
+	random := rand.New(source)
+	record = make([]byte, []int{250, 1000, 5000, 12000, 40000}[random.IntN(5)])
+	_, _ = source.Read(record)
+	for range len(record) / 200 { // Numbers are padded with zeros.
+		at := random.IntN(len(record))
+		clear(record[at:min(at+random.IntN(32), len(record))])
+	}
+	sector, count, isAligned, garbage := []int{512, 4096}[random.IntN(2)], 2+random.IntN(4), random.IntN(3) == 0, random.IntN(3)
+	losses, offset := make([]int, len(record)), random.IntN(sector)
+	for range count {
+		c, isLost := slices.Clone(record), map[int]bool{}
+		if !isAligned {
+			offset = random.IntN(sector)
+		}
+		for range 3 {
+			number := (offset + random.IntN(len(c))) / sector
+			start, end := max(number*sector-offset, 0), min((number+1)*sector-offset, len(c))
+			if isLost[number] || slices.Contains(losses[start:end], count-1) {
+				continue
+			}
+			isLost[number] = true
+			for at := start; at < end; at++ {
+				losses[at]++
+			}
+			if clear(c[start:end]); random.IntN(2) < garbage {
+				_, _ = source.Read(c[start:end])
+			}
+		}
+		if copies = append(copies, c); c[0] == record[0] { // Only a copy that has its header tells where it lies.
+			toPage = sector - offset
+		}
+	}
+	return record, copies, toPage
+}
+
+// Guarantees: G23.
+func TestRandomSectorDamageIsMendedIfEachByteSurvives(t *testing.T) {
+	for seed := range uint64(3000) {
+		record, copies, toPage := damageSectors(seed)
+		if !bytes.Equal(Combine(copies, func(b []byte) bool { return bytes.Equal(b, record) }, toPage), record) {
+			t.Errorf("seed %d: a record of %d bytes is not mended from %d copies", seed, len(record), len(copies))
+		}
+	}
+}
+
+func TestTheSearchAmongCopiesIsBoundedAndReturnsOnlyAMatch(t *testing.T) {
+	for seed := range uint64(50) {
+		record, copies, _ := damageSectors(seed)
+		checked := 0
+		if Combine(copies, func(b []byte) bool { checked += len(b); return false }) != nil {
+			t.Errorf("seed %d: a record is returned that does not match", seed)
+		}
+		if checked > (4*maxSplices+2*maxTries)*(len(record)+stepWork) {
+			t.Errorf("seed %d: %d bytes are checked for a record of %d", seed, checked, len(record))
+		}
+	}
+}
+
+func TestARecordIsMendedIfDozensOfItsSectorsEachSurviveOnce(t *testing.T) {
+	source, record := rand.NewChaCha8([32]byte{}), make([]byte, 24*sectorBytes)
+	_, _ = source.Read(record)
+	copies, random := [][]byte{slices.Clone(record), slices.Clone(record)}, rand.New(source)
+	for at := 0; at < len(record); at += sectorBytes {
+		_, _ = source.Read(copies[random.IntN(2)][at : at+sectorBytes])
+	}
+	knownbug.Expect(t, 4670, func() error {
+		if Combine(copies, func(b []byte) bool { return bytes.Equal(b, record) }, 0) == nil {
 			return errors.New("the record is gone, although each of its bytes is on some disk")
 		}
 		return nil

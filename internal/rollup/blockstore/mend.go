@@ -125,19 +125,24 @@ func isZeros(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
 // Mend returns the log records of a block from its remains on several disks, or nil. They match the block's hash.
 func (s *Store) Mend(id ID, disks []Remains) [][]byte {
 	a := assembly{at: map[promise.Position][][]byte{}, isDeadEnd: map[promise.Position]bool{}}
+	ofLength := map[int][][]byte{}
 	add := func(record []byte) {
 		p := readPrefix(&wire.Reader{Rest: record})
 		isKnown := slices.ContainsFunc(a.at[p.Start.Next], func(other []byte) bool { return bytes.Equal(other, record) })
 		if p.Start.Block == id.Number && (p.Kind == SealRecord || p.Kind == RunRecord && p.Hashes > 0) && !isKnown {
 			a.at[p.Start.Next] = append(a.at[p.Start.Next], record)
+			ofLength[len(record)] = append(ofLength[len(record)], record)
 		}
 	}
-	for i, d := range disks {
+	for _, d := range disks {
 		for _, record := range d.Intact {
 			add(record)
 		}
+	}
+	for i, d := range disks {
 		for _, damaged := range d.Damaged[:min(len(d.Damaged), maxDamagedRecords)] {
-			if mayBelongTo(id.Number, &damaged) {
+			// The search takes longest for a record that is intact on the other disks, and so is not among their damaged ones.
+			if mayBelongTo(id.Number, &damaged) && !slices.ContainsFunc(ofLength[damaged.Length], damaged.Matches) {
 				add(mendRecord(&damaged, slices.Delete(slices.Clone(disks), i, i+1)))
 			}
 		}
@@ -167,11 +172,11 @@ func mendRecord(r *disk.Remains, others []Remains) []byte {
 			likeliest, choices = append(likeliest, copies[0]), append(choices, copies)
 		}
 	}
-	record, triesLeft := store.Combine(likeliest, r.Matches), min(maxCombinations, max(minCombinations, combinedBytes/r.Length))
+	record, triesLeft := store.Combine(likeliest, r.Matches, int(r.ToPage)), min(maxCombinations, max(minCombinations, combinedBytes/r.Length))
 	var try func(copies [][]byte, choices [][][]byte, more int)
 	try = func(copies [][]byte, choices [][][]byte, more int) {
 		if more == 0 {
-			record, triesLeft = store.Combine(copies, r.Matches), triesLeft-1
+			record, triesLeft = store.Combine(copies, r.Matches, int(r.ToPage)), triesLeft-1
 			return
 		}
 		for i, ofOneDisk := range choices {

@@ -103,3 +103,26 @@ func TestABlockIsMendedIfEachOfItsBytesIsOnSomeDisk(t *testing.T) {
 		}
 	}
 }
+
+// Members' logs may be alike to the byte. No two copies of a record then agree anywhere, if they take turns in losing its sectors.
+//
+// Guarantees: G23.
+func TestABlockIsMendedIfTwoDisksGarbleEveryOtherSector(t *testing.T) {
+	const sector = 4096
+	g, random := genesis.Default(time.UnixMilli(1_800_000_000_000)), rand.NewChaCha8([32]byte{})
+	id, records := randomBlock(g, random, 2)
+	var s *Store
+	var disks []Remains
+	for turn := range 2 {
+		s = damagedStore(t, g, records, func(file []byte) {
+			start := bytes.Index(file, records[1])
+			for at := (start/sector + turn) * sector; at < start+len(records[1]); at += 2 * sector {
+				_, _ = random.Read(file[max(at, start):min(at+sector, start+len(records[1]))])
+			}
+		})
+		disks = append(disks, s.RemainsOf(id.Number))
+	}
+	if mended := s.Mend(id, disks); !reflect.DeepEqual(mended, records) {
+		t.Errorf("mending gives %d records, and not the right ones", len(mended))
+	}
+}

@@ -20,6 +20,7 @@ import (
 type remnantHead struct {
 	IsIntact          bool
 	Length, Sum, Seed uint32
+	ToPage            uint16
 }
 
 // ServeRemains serves the transfer protocol.BlockRemains.
@@ -38,7 +39,7 @@ func ServeRemains(store *blockstore.Store, argument []byte, w io.Writer) (err er
 		write(remnantHead{IsIntact: true}, record)
 	}
 	for _, r := range remains.Damaged {
-		write(remnantHead{Length: uint32(r.Length), Sum: r.Sum, Seed: r.Seed}, r.Bytes)
+		write(remnantHead{Length: uint32(r.Length), Sum: r.Sum, Seed: r.Seed, ToPage: r.ToPage}, r.Bytes)
 	}
 	return err
 }
@@ -68,7 +69,7 @@ func readRemains(in *bufio.Reader, remains *blockstore.Remains) error {
 		if head.IsIntact {
 			remains.Intact = append(remains.Intact, record)
 		} else {
-			remains.Damaged = append(remains.Damaged, disk.Remains{Bytes: record, Length: int(head.Length), Sum: head.Sum, Seed: head.Seed})
+			remains.Damaged = append(remains.Damaged, disk.Remains{Bytes: record, Length: int(head.Length), Sum: head.Sum, Seed: head.Seed, ToPage: head.ToPage})
 		}
 	}
 	return wire.ErrMalformed
