@@ -70,8 +70,18 @@ func (p *TreePlace) EndsTreeAbove(earlier *TreePlace) bool {
 func (p *TreePlace) node(level int) common.Hash { return promise.ProcessProof(p.Root, p.Peaks[:level]) }
 
 // Has reports whether an excerpt is of this tree.
-func (t *Tree) Has(e *Excerpt) bool {
-	root := e.Root()
+func (t *Tree) Has(e *Excerpt) bool { return t.hasPeak(e.Root()) }
+
+// IsOnPathOf reports whether an excerpt is of one of this tree's blocks, although its path may go on through later ones.
+func (t *Tree) IsOnPathOf(e *Excerpt) bool {
+	node := e.Leaf.Hash()
+	for i := 0; i < len(e.Path) && !t.hasPeak(node); i++ {
+		node = promise.ProcessProof(node, e.Path[i:i+1])
+	}
+	return t.hasPeak(node)
+}
+
+func (t *Tree) hasPeak(root common.Hash) bool {
 	return slices.Contains(t.Peaks, root) || slices.ContainsFunc(t.Former, func(p FormerPeak) bool { return p.Hash == root })
 }
 

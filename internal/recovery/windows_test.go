@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -90,4 +92,47 @@ func TestAReopenedWindowClosesWithAllOthers(t *testing.T) {
 		}
 		successor.EndBlock()
 	}
+}
+
+// claimLateInASuccessor claims a hidden receipt with the excerpt of an archive whose record ends that many look-backs after the inherited one.
+func claimLateInASuccessor(t *testing.T, lookbacksAhead int) error {
+	w := newWorld(t, members...)
+	w.putKey(rulestest.SignerKey)
+	var hidden *promise.Promise
+	var position record.Subject
+	for kept := range w.Blocks[2].Promises {
+		hidden, position = w.Promise(7, kept.Deadline, w.Leg(rulestest.Ferrow, 3, 0, 3)), record.PositionOf(&kept.Legs[0])
+		hidden.Sequence = kept.Sequence
+		break
+	}
+	lookback := rules.LookbackBlocks(w.Config)
+	w.EndBlocksUntil(w.Height + 5*lookback)
+	putWholeRecord(w)
+	w.putFerrow(height)
+	w.must(w.recover(consent))
+	archived := uint64(int(w.Height) + lookbacksAhead*int(lookback))
+	w.EndBlocksUntil(max(w.Height, archived))
+	excerpt, err := w.Store.Excerpt(position, archived)
+	w.must(err)
+	claim := w.ClaimOf(hidden)
+	claim.Excerpts = []record.Excerpt{*excerpt}
+	successor := rulestest.NewGame(t, w.network().Genesis, t.TempDir())
+	successor.EndBlock()
+	before := successor.Paid.Uint64()
+	successor.EndBlock(claim)
+	successor.EndBlocksUntil(successor.Height + 30)
+	if paid := successor.Paid.Uint64() - before; paid != 7 {
+		return fmt.Errorf("the successor has paid %d wei, want 7", paid)
+	}
+	return nil
+}
+
+func TestASuccessorTakesALateClaimFromAnArchiveThatIsAhead(t *testing.T) {
+	if err := claimLateInASuccessor(t, 6); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASuccessorTakesALateClaimFromAnArchiveThatIsFarBehind(t *testing.T) {
+	knownbug.Expect(t, 4504, func() error { return claimLateInASuccessor(t, -4) })
 }

@@ -57,12 +57,12 @@ func (a *blockApplier) growTree(before []record.Reach) {
 
 // leafOf returns the leaf that shows a subject, or nil if the action has no valid excerpt of it.
 func (s *State) leafOf(a *record.Action, subject record.Subject) *record.Leaf {
-	return leafIn(s.Tree, a, subject)
+	return leafIn(s.Tree.Has, a, subject)
 }
 
-func leafIn(tree *record.Tree, a *record.Action, subject record.Subject) *record.Leaf {
+func leafIn(has func(*record.Excerpt) bool, a *record.Action, subject record.Subject) *record.Leaf {
 	for i := range a.Excerpts {
-		if e := &a.Excerpts[i]; e.Leaf.Shows(subject) && tree.Has(e) {
+		if e := &a.Excerpts[i]; e.Leaf.Shows(subject) && has(e) {
 			return &e.Leaf
 		}
 	}
@@ -112,7 +112,7 @@ func (e *evidence) shownMissedInEstate(by issuer, a *record.Action) (missed uint
 	}
 	for i := range p.Legs {
 		leg := &p.Legs[i]
-		leaf, c := leafIn(estate.Tree, a, record.PositionOf(leg)), e.evidenceOf(estate, leg)
+		leaf, c := leafIn(estate.Tree.IsOnPathOf, a, record.PositionOf(leg)), e.evidenceOf(estate, leg)
 		isShown := leaf != nil && !isKept(leg, leaf.Positions.At(leg.Position), leaf.Height, p.Deadline)
 		if isShown || c != nil && c.WasLate(leg.BlockNumber, p.Deadline) {
 			missed |= 1 << i
