@@ -1,8 +1,8 @@
 # One request, from end to end
 
 **Found:** outside the commit, a receipt's time is in twelve stages, of which none has 0.3 ms, except the wait for the entry. The slowest requests are those behind a
-slow commit, and the burst that follows it doubles every later stage. **Decided:** frames leave twice as often for a leader that is near, and large messages cost less. **That is 2 to 3% at p50, so twice
-the floor is still missed.**
+slow commit, and the burst that follows it doubles every later stage. **Decided:** frames leave twice as often for a leader that is near, the leader's check
+starts sooner, and large messages cost less. **That is 4% at p50 and 5% at p99, so twice the floor is still missed at p99**, and about reached at p50.
 
 "3.9 / 8.8" is p50 / p99 in ms. Latencies are from a virtual machine with 32 cores (EPYC, no AVX-512), which ran steady.json with the sequencers' data on its disk and all other data in memory.
 
@@ -56,8 +56,29 @@ Two standard deviations are 1.6 for p50, 4.7 for a slot's p99, and under 1 for p
 **Wrong guesses.** Batches of one pass did take 0.14 ms off recovery, but the waits for a pass and for the frame took most of that back. We expected idle threads that spin on every core to show
 what halted virtual cores cost. They gave 6.2 / 16. And a shelf of commits of 3 to 6 ms, which looked like a lost wake-up, was the disk: all three sequencers slept in an fsync.
 
-**The pace of frames.** Our trial's pace failed three of the models of overload, since small frames filled the send window of a distant leader. A window of 48 frames failed three tests too. So only a
-round trip of under 8 ms gets 28 frames in place of 14.
+## The second sweep
+
+This is `5f720cea` with [other switches](one-request-second.patch), on a quiet host. Every request was served, and every audit was clean. With the switches at random, four runs of 38 s at 40,000 a second gave
+4.0 / 10.1, 3.6 / 7.8, 4.0 / 8.5 and 3.7 / 7.8, with at most 1.7 cores withheld. Two of 25 s at 80,000 gave 8.5 / 24 and 10.4 / 28, but the second lost 3.1 cores, and does not count.
+Two standard deviations are 0.9 for p50 and 2.4 for p99 at 40,000, from 720 slots, and 5.0 and 6.7 at 80,000, from 196. We did not time the kept changes together, against the floor.
+
+| | p50; p99 | processor time | at 80,000 |
+| --- | --- | --- | --- |
+| **a check starts at 16 transactions** (kept, as four passes; not timed with AVX-512) | −2.9; −3.5 | sequencers +6.5 | 0; −1 |
+| **28 frames in a round trip of under 8 ms** (kept) | −1.2; −1.6 | sequencers +0.8 | −4; −1 |
+| the gateways keep to their own ten cores | −2.5; −7.6 | gateways −2.4 | **+8; +8** |
+| the sequencers have twelve cores | +1.0; −2.8 | | −2; −3 |
+| the load keeps off the sequencers' cores | +0.8; −0.5 | | −5; +1 |
+| 8 receipts for a goroutine, the first on the reader's thread | −1.2; −0.3 | gateways +1.7 | −3; −4 |
+| a checker yields its core once, at its start | −1.4; −1.3 | | +3; +6 |
+| it yields at each four keys | +0.5; +0.5 | | +1; +5 |
+| a gateway yields at each pass | +1.7; +2.1 | gateways +3.7 | −5; −10 |
+| a signer yields at its start | 0; +0.2 | | +4; +10 |
+| the leader parses a small entry before its commit | −0.6; −0.1 | | +3; 0 |
+
+- **Ten cores for the gateways alone gain most at p99, and are not kept.** They lose as much at 80,000, and would lower the ceiling, which we had no time to measure.
+- The first sweep's gain from yielding did not come back on a quiet host.
+- The first sweep's pace, tried as 28 frames at any distance, failed three models of overload, since small frames filled the send window. A window of 48 frames failed three tests too. So a distant leader keeps 14.
 
 ## Shapes that nobody had tuned for
 
