@@ -1,8 +1,8 @@
 # One request, from end to end
 
 **Found:** outside the commit, a receipt's time is in twelve stages, of which none has 0.3 ms, except the wait for the entry. The slowest requests are those behind a
-slow commit, and the burst that follows it doubles every later stage. **Decided:** frames leave twice as often for a leader that is near, the leader's check
-starts sooner, and large messages cost less. **That is 4% at p50 and 5% at p99, so twice the floor is still missed at p99**, and about reached at p50.
+slow commit, and the burst that follows it doubles every later stage. **Decided:** frames leave twice as often for a leader that is near,
+and large messages cost less. **That is 1 to 2%, so twice the floor is still missed.**
 
 "3.9 / 8.8" is p50 / p99 in ms. Latencies are from a virtual machine with 32 cores (EPYC, no AVX-512), which ran steady.json with the sequencers' data on its disk and all other data in memory.
 
@@ -64,7 +64,7 @@ Two standard deviations are 0.9 for p50 and 2.4 for p99 at 40,000, from 720 slot
 
 | | p50; p99 | processor time | at 80,000 |
 | --- | --- | --- | --- |
-| **a check starts at 16 transactions** (kept, as four passes; not timed with AVX-512) | −2.9; −3.5 | sequencers +6.5 | 0; −1 |
+| a check starts at 16 transactions | −2.9; −3.5 | sequencers +6.5 | 0; −1 |
 | **28 frames in a round trip of under 8 ms** (kept) | −1.2; −1.6 | sequencers +0.8 | −4; −1 |
 | the gateways keep to their own ten cores | −2.5; −7.6 | gateways −2.4 | **+8; +8** |
 | the sequencers have twelve cores | +1.0; −2.8 | | −2; −3 |
@@ -77,6 +77,8 @@ Two standard deviations are 0.9 for p50 and 2.4 for p99 at 40,000, from 720 slot
 | the leader parses a small entry before its commit | −0.6; −0.1 | | +3; 0 |
 
 - **Ten cores for the gateways alone gain most at p99, and are not kept.** They lose as much at 80,000, and would lower the ceiling, which we had no time to measure.
+- **The earlier check is worth keeping, and is [not in use](early-check.patch).** With it, `TestAGatewayCannotNameAFalseSender` hung under the race detector. That test's node has no event loop, so its
+  checker blocks once it ends an awaited check, and an early start leaves later frames unchecked. The test needs a loop first.
 - The first sweep's gain from yielding did not come back on a quiet host.
 - The first sweep's pace, tried as 28 frames at any distance, failed three models of overload, since small frames filled the send window. A window of 48 frames failed three tests too. So a distant leader keeps 14.
 

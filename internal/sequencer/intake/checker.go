@@ -31,10 +31,6 @@ const maxUncheckedFrames = 16
 // checkers is how many goroutines check the queued frames. With only one, a frame waits for the batch before it.
 const checkers = 2
 
-// gatheredPasses is how many passes' worth of transactions start a check before their entry is proposed. That makes a receipt 3%
-// quicker, for 6% more of the sequencers' processor time (journal/one-request.md).
-const gatheredPasses = 4
-
 // A Checker checks the frames of a real node.
 type Checker struct {
 	// HasRelease6 is protocol.Heartbeat.HasRelease6 of this replica.
@@ -48,9 +44,6 @@ type Checker struct {
 	due     chan struct{} // holds a signal while the queued frames should be checked
 	buffers sync.Pool     // of *parsedFrame
 	hints   ethtx.HintCache
-
-	// gathered counts the transactions that have been queued since the last CheckQueued.
-	gathered atomic.Int64
 
 	// distrusted has the names of the gateways that have sent a false frame. Their frames are checked before they are
 	// proposed, so that such a gateway can delay the requests of others only once.
@@ -136,19 +129,17 @@ func (c *Checker) Receive(gateway string, messages []any) []any {
 func (c *Checker) enqueue(f *parsedFrame) *Check {
 	check := new(Check)
 	f.check = check
-	txs := int64(len(f.txs))
+	isLarge := len(f.txs) >= secp256k1.BackendBatchSizes().ConfirmedShare
 	c.queue <- f
-	hasGathered := c.gathered.Add(txs) >= int64(gatheredPasses*secp256k1.BackendBatchSizes().Pass)
-	if hasGathered || len(c.queue) >= maxUncheckedFrames*3/4 {
+	if isLarge || len(c.queue) >= maxUncheckedFrames*3/4 {
 		c.CheckQueued()
 	}
 	return check
 }
 
-// CheckQueued starts the check of the queued frames, and must follow the proposal of any of them. Several frames
-// together cost about half as much as each by itself. It never blocks.
+// CheckQueued starts the check of the queued frames, and must follow the proposal of any of them. All frames of an entry
+// together cost about half as much as each by itself, and their check still ends before the commit. It never blocks.
 func (c *Checker) CheckQueued() {
-	c.gathered.Store(0)
 	if len(c.queue) > 0 {
 		select {
 		case c.due <- struct{}{}:
