@@ -78,7 +78,7 @@ Two standard deviations are 0.9 for p50 and 2.4 for p99 at 40,000, from 720 slot
 
 - **Ten cores for the gateways alone gain most at p99, and are not kept.** They lose as much at 80,000, and would lower the ceiling, which we had no time to measure.
 - **The earlier check is worth keeping, and is [not in use](early-check.patch).** With it, `TestAGatewayCannotNameAFalseSender` hung under the race detector. That test's node has no event loop, so its
-  checker blocks once it ends an awaited check, and an early start leaves later frames unchecked. The test needs a loop first.
+  checker blocks once it ends an awaited check, and an early start leaves later frames unchecked. Without AVX-512 that could happen anyway, so the test now queues both frames first. The patch has not been tried with that.
 - The first sweep's gain from yielding did not come back on a quiet host.
 - The first sweep's pace, tried as 28 frames at any distance, failed three models of overload, since small frames filled the send window. A window of 48 frames failed three tests too. So a distant leader keeps 14.
 

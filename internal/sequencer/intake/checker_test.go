@@ -78,9 +78,9 @@ func TestAGatewayCannotNameAFalseSender(t *testing.T) {
 		}
 
 		c := newTestChecker(g)
-		go c.run(t.Context())
 		unchecked := c.Receive("gateway", []any{honest, &protocol.Submit{Requests: frame}})
 		c.CheckQueued()
+		go c.run(t.Context()) // It must find both frames, since it blocks after a batch: this node has no event loop.
 		for i, message := range unchecked {
 			if hasPassed(message.(*UncheckedSubmit).Check) != (i == 0) {
 				t.Errorf("beside the log, frame %d of an honest one and one with %s has the wrong result", i, name)
