@@ -212,7 +212,7 @@ A few terms recur:
 - [sharing.md](sharing.md): Under heavy load gateways copy frames to the followers, which deliver legs and check senders.
   That beat followers that relay, and separate stores. one-path.md later deleted it.
 - [one-path.md](one-path.md): The leader sends and checks every frame, at every load.
-- [the-leaders-link.md](the-leaders-link.md): Followers forward the legs. One that also passes entries on halves the leader's bytes, and slows receipts.
+- [the-leaders-link.md](the-leaders-link.md): Followers could forward legs, which breaks more promises in an outage, and entries, which slows receipts. Both are patches.
 - [machines.md](machines.md): Separate machines, up to 300,000 a second: the ceiling, a surge and losses of power.
 - [where-the-time-goes-on-machines.md](where-the-time-goes-on-machines.md): On separate machines, receipts wait for the leader's links. A leader that placed entries anew at every cut-off lost a tenth of its rate.
 - [wide-record.md](wide-record.md): The record takes a million promises a block, and `init --rate` sizes a network.

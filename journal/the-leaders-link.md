@@ -1,8 +1,8 @@
 # The leader's link
 
-**Decided:** followers forward the leader's legs, as its *couriers*. That takes the leader from 2,290 to about 1,750 bytes a request, and costs a receipt
-nothing. **The goal of 1,200 is missed.** A follower that also passes the entries on reaches 1,080, and is [a patch](entries-passed-on.patch) on `43adeba6`,
-because it made receipts slower in every run.
+**Decided:** the leader still sends everything itself, 2,300 bytes a request, so **the goal of 1,200 is missed.** Followers that forward its legs, as its *couriers*, take that to 1,750.
+They were in use for an hour and a half, and are now [a patch](couriers.patch), because [they break more promises in an outage](#why-the-couriers-were-undone). A follower that also passes the
+entries on reaches 1,080, and is [a patch](entries-passed-on.patch) on `43adeba6`, because it made receipts slower in every run.
 
 ## The problem
 
@@ -14,7 +14,7 @@ On links of 112 MB/s it served 50,000 a second, with its loop a fifth busy. The 
 | option | the leader's bytes | verdict |
 | --- | --- | --- |
 | Followers stream legs by themselves, and chains choose one | 1,705 by count | Not built. Its legs would leave up to 25 ms after the leader's Ping, and the hints would need a cache at each follower. |
-| **The leader sends a follower each message without its transactions** | 1,749 | Kept. |
+| **The leader sends a follower each message without its transactions** | 1,749 | Built, and undone. |
 | The quickest follower also passes entries on | 1,112 | Lost; see below. |
 | Gateways send frames to all three | about 210 | Not built again. [It cost](one-path.md) 15% at p50 and 11% at p99. |
 | No hints, or hints without R's y | 125 or 42 fewer | Not built. Chains would [take three times as long](hints.md), or a square root for each leg. |
@@ -57,6 +57,15 @@ and stay away for 25 s, the receipts of those milliseconds break and are paid to
 
 On separate machines with links of 87 MB/s, a flood was served at 52,000 a second, with 1,500 bytes a request. The first couriers gave 42,000 to 45,000 there. At 100,000 a second
 with no cap, and a chain that was stopped for 40% of the time, all were served, with 1,824 bytes each. Each figure is from one run.
+
+### Why the couriers were undone
+
+G22 says that an outage of over 25 s breaks only the receipts of about the last 25 ms. An independent check paused one follower, and killed all sequencers 50 ms later. In six runs of eight,
+73 to 84 ms of a chain's legs were lost, against at most 36 with release 6 ([bug 4506](bugs/4506-a-silent-courier-breaks-more-promises.md)). All were paid. We had known of that cost, and first
+wrote it into the guarantee. But that trades a promise for a quarter of the bytes, which meets no goal, and shows only where the leader's link is full. Without a cap, both builds served 100,000 a second.
+
+A patience short enough for G22 is what made bug 4550. What may work is to give each errand to two followers, so that one silent one delays nothing. By count the leader would then send
+about 1,900 bytes, and each chain would receive its legs twice. We have not built that.
 
 ## Entries passed on
 

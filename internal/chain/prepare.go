@@ -1,65 +1,26 @@
 package chain
 
 import (
-	"context"
-
 	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
 // maxJoinedBytes is the size of transactions at which a joined message takes no further legs.
 const maxJoinedBytes = 512 << 10
 
-// A verifier keeps a chain from verifying legs twice when two sequencers send the same. They do when the chain is late, which
-// may be because it is short of processors.
-type verifier struct {
-	turn chan struct{}   // holds a token while one peer's legs are verified
-	end  protocol.Cursor // the furthest of the legs that have had their turn
-}
-
-// verifyInTurn replaces each new Legs among the messages with VerifiedLegs. held returns the chain's cursor, and settle returns
-// once that covers all earlier turns.
-func (v *verifier) verifyInTurn(messages []any, rules *genesis.Chain, held func() protocol.Cursor, settle func()) {
-	v.turn <- struct{}{}
-	defer func() { <-v.turn }()
-	for i, message := range messages {
-		legs, isLegs := message.(*protocol.Legs)
-		if !isLegs {
-			continue
-		}
-		if start := (protocol.Cursor{Block: legs.Block, Next: legs.First}); start.Compare(v.end) < 0 && held().Compare(legs.End()) < 0 {
-			settle()
-		}
-		if legs.End().Compare(v.end) > 0 {
-			v.end = legs.End()
-		}
-		messages[i] = verifyNew(legs, rules, held())
-	}
-}
-
 // prepare verifies the legs in a peer's messages before the messages reach the event loop. The messages stay in order,
 // so a Ping that follows legs waits for their verification.
 func (p *process) prepare(_ string, messages []any) []any {
 	messages = joinLegs(messages)
-	hasLegs := false
-	for _, message := range messages {
-		legs, isLegs := message.(*protocol.Legs)
-		if isLegs && !legs.IsUnawaited {
+	for i, message := range messages {
+		if legs, isLegs := message.(*protocol.Legs); isLegs && !legs.IsUnawaited {
 			p.disk.NoteAwaited()
 		}
-		hasLegs = hasLegs || isLegs
-	}
-	if hasLegs {
-		p.verifier.verifyInTurn(messages, p.rules, p.cursor, func() {
-			_ = p.node.Call(context.Background(), p.publish) // It fails only if the node stops.
-		})
+		messages[i] = p.verifyIfNew(message)
 	}
 	return messages
 }
-
-func (p *process) cursor() protocol.Cursor { return p.published.Load().Cursor }
 
 // joinLegs merges Legs messages that are adjacent both in the list and in the stream of legs.
 func joinLegs(messages []any) (joined []any) {
@@ -97,15 +58,12 @@ func continues(legs, earlier *protocol.Legs) bool {
 	return start == earlier.End() && legs.After == start && legs.Leading == earlier.Leading && legs.Leader == earlier.Leader
 }
 
-// verifyNew verifies the legs after a chain's cursor, because a chain that is behind can least afford to verify the others. It
-// returns the message unchanged if all are repeated or late.
-func verifyNew(legs *protocol.Legs, rules *genesis.Chain, held protocol.Cursor) any {
-	if held.Compare(legs.End()) >= 0 {
-		return legs
+// verifyIfNew turns a Legs message into VerifiedLegs, and returns any other message unchanged. It skips a message whose
+// legs are all repeated or late, because a chain that is behind can least afford to verify those.
+func (p *process) verifyIfNew(message any) any {
+	legs, isLegs := message.(*protocol.Legs)
+	if !isLegs || p.published.Load().Cursor.Compare(legs.End()) >= 0 {
+		return message
 	}
-	repeats := 0
-	if held.Block == legs.Block && held.Next > legs.First {
-		repeats = int(held.Next - legs.First)
-	}
-	return machine.VerifyLegsFrom(legs, repeats, rules)
+	return machine.VerifyLegs(legs, p.rules)
 }

@@ -87,7 +87,7 @@ func (p *process) askRelays(ctx context.Context, identity *config.Identity) {
 func (p *process) takeRelayed(ctx context.Context, m *protocol.OverdueLegs) {
 	var verified []*machine.VerifiedLegs
 	for i := range m.Legs {
-		if legs, isNew := verifyNew(&m.Legs[i], p.rules, p.cursor()).(*machine.VerifiedLegs); isNew {
+		if legs, isNew := p.verifyIfNew(&m.Legs[i]).(*machine.VerifiedLegs); isNew {
 			verified = append(verified, legs)
 		}
 	}

@@ -50,7 +50,6 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 	p := &process{
 		Chain: machine.New(&n.Net.Topology, state, n.Transport, store),
 		node:  n, disk: store, net: n.Transport, network: n.Net, rules: state.Rules(),
-		verifier: verifier{turn: make(chan struct{}, 1)},
 	}
 	p.Remember(store.Proofs())
 	p.UseCashbook(store.BookedPayouts)
@@ -94,7 +93,6 @@ type process struct {
 	published atomic.Pointer[machine.Progress]
 	// fetchOrders passes the blocks that the node lacks to followTwin.
 	fetchOrders chan machine.FetchOrder
-	verifier    verifier
 	// stopAskedAt is when an orderly stop began, or zero.
 	stopAskedAt time.Time
 }

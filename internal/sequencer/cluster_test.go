@@ -106,10 +106,6 @@ func (r *replica) SendLegs(chain string, legs *protocol.Legs) {
 	r.work(r.cluster.legsTime)
 }
 
-func (r *replica) SendErrand(courier string, errand *protocol.ForwardLegs, _ [][]byte) {
-	r.Send(courier, errand)
-}
-
 func (r *replica) Reply(reply *answer.Draft) {
 	r.cluster.replies = append(r.cluster.replies, reply)
 	r.cluster.outputs = append(r.cluster.outputs, output{at: r.cluster.now, reply: reply})

@@ -101,10 +101,6 @@ func (h *nodeHost) registerMetrics() {
 		Name: "keelhaul_sequencer_placed_anew_total",
 		Help: "Times that this leader found entries late, and chose their blocks again.",
 	}, h.Reading(func() float64 { return float64(h.sequencer.counters.placedAnew) }))
-	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
-		Name: "keelhaul_sequencer_legs_taken_back_total",
-		Help: "Times that this leader sent a chain legs itself, because a follower had not forwarded them in time.",
-	}, h.Reading(func() float64 { return float64(h.sequencer.streams.TakenBack()) }))
 	h.registerChainMetrics()
 	h.registerBookMetrics()
 }

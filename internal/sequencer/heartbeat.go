@@ -35,7 +35,6 @@ func (s *Sequencer) heartbeat() {
 		s.leadership.permits.Ask(s.now)
 	}
 	report := s.windows.WithPeaks(s.now, s.offer.Measure(s.now))
-	report.IsCourier = !s.stopping
 	s.chains.SendReport(s.now, report, slow)
 	s.witnesses.AskUnchecked()
 	s.heartbeats.turns.Begin(s.now, s.chains.Count())
@@ -55,7 +54,7 @@ func (s *Sequencer) heartbeat() {
 // pingChains sends the chains whose turn has come their new legs, and a Ping.
 func (s *Sequencer) pingChains() {
 	for turn, isDue := s.heartbeats.turns.Take(s.now); isDue; turn, isDue = s.heartbeats.turns.Take(s.now) {
-		s.streams.StreamGathered(s.now, turn)
+		s.streams.StreamGathered(turn)
 		s.chains.Ping(s.now, turn, s.leadership != nil, s.settlement.Height(), s.sequencers(), s.openSlot)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/storage"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/sequencer/answer"
-	"github.com/keelhaul/keelhaul/internal/sequencer/deliver"
 	"github.com/keelhaul/keelhaul/internal/sequencer/epochs"
 	"github.com/keelhaul/keelhaul/internal/sequencer/history"
 	"github.com/keelhaul/keelhaul/internal/sequencer/intake"
@@ -22,7 +21,8 @@ import (
 // A Host does the I/O of a Sequencer. No method blocks, or calls the sequencer before the method returns.
 type Host interface {
 	protocol.Sender
-	deliver.Host
+	// SendLegs sends legs to a chain. SendLegs drops the legs rather than wait for the chain.
+	SendLegs(chain string, legs *protocol.Legs)
 	// Check starts to check the senders in frames from the log, and asks for a Flush if intake.Check.End says so.
 	Check(frames [][]byte) *intake.Check
 	// Proposing is called just before each entry is proposed.
@@ -66,18 +66,9 @@ func (h *nodeHost) Decided(raftlog.EntryID) {
 const maxQueuedLegBytes = load.MaxWindowBytes / 2
 
 func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) {
-	if h.Transport.QueuedBytes(chain) >= maxQueuedLegBytes {
-		return
+	if h.Transport.QueuedBytes(chain) < maxQueuedLegBytes {
+		h.Transport.PostUnfinished(chain, legs, func() { legs.Hints = h.checker.HintsFor(legs.Txs) })
 	}
-	h.Transport.PostUnfinished(chain, legs, func() {
-		if legs.Leader == "" { // Otherwise the leader has added the hints.
-			legs.Hints = h.checker.HintsFor(legs.Txs)
-		}
-	})
-}
-
-func (h *nodeHost) SendErrand(courier string, errand *protocol.ForwardLegs, txs [][]byte) {
-	h.Transport.PostUnfinished(courier, errand, func() { errand.Legs.Hints = h.checker.HintsFor(txs) })
 }
 
 func (h *nodeHost) Check(frames [][]byte) *intake.Check { return h.checker.Check(frames) }

@@ -48,15 +48,6 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		if from == s.Replica.Leader() {
 			s.keeper.HandleDecided(m)
 		}
-	case *protocol.ForwardLegs:
-		if from == s.Replica.Leader() {
-			if m.Decided.Index > s.book.Decided().Index {
-				s.keeper.HandleDecided(&m.Decided)
-			}
-			s.streams.HandleErrand(from, m)
-		}
-	case *protocol.ForwardedLegs:
-		s.streams.HandleForwarded(from, m)
 	case *protocol.WantReleases:
 		s.publisher.HandleWant(now, from)
 	case *protocol.Released:
@@ -95,7 +86,6 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 
 	case *protocol.Disconnected:
 		s.chains.HandleDisconnect(s.now, from)
-		s.streams.HandleDisconnect(s.now, from)
 		s.Replica.Receive(now, from, message)
 	default:
 		s.Replica.Receive(now, from, message)
@@ -124,7 +114,7 @@ func (s *Sequencer) receiveFromChain(from string, message any) {
 	case *protocol.LegsAck:
 		peer.HandleAck(m)
 	case *protocol.PullLegs:
-		s.streams.HandlePull(s.now, peer, m)
+		s.streams.HandlePull(peer, m)
 	case *protocol.Accounts:
 		if s.service != nil {
 			s.service.importer.HandleAccounts(peer.Chain(), m)

@@ -132,7 +132,6 @@ func (s *Sequencer) entryDecided(at raftlog.EntryID, entry *admission.Entry) {
 // deliver sends the new legs that somebody awaits, and tells the gateways of those that have arrived. decidedBefore is
 // the index of the last entry that was decided before this Flush.
 func (s *Sequencer) deliver(decidedBefore uint64) {
-	s.streams.RunErrands(s.Replica.Leader())
 	s.streams.StreamUrgent(s.now, s.keeper.TakeChainsWithNewLegs(), s.publisher.AwaitsLegs())
 	if s.service != nil {
 		s.service.notifier.Flush(s.now)

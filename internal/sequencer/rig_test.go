@@ -64,8 +64,6 @@ func (*recordingHost) Proposing() {}
 
 func (*recordingHost) SendLegs(string, *protocol.Legs) {}
 
-func (*recordingHost) SendErrand(string, *protocol.ForwardLegs, [][]byte) {}
-
 func (*recordingHost) Decided(raftlog.EntryID) {}
 
 func (*recordingHost) Wake() {}

@@ -97,7 +97,7 @@ func (s *Sequencer) Attach(replica *raftlog.Replica) {
 	s.permitGiver = order.NewPermitGiver(replica, s.book)
 	replica.Stamp = s.permitGiver.Stamp
 	s.announcer = order.NewAnnouncer(s.book, host, s.otherSequencers)
-	s.streams = deliver.NewStreams(replica, s.book, tuning, host, s.voucherKeys.Own.Tag)
+	s.streams = deliver.NewStreams(replica, s.book, host.SendLegs, s.voucherKeys.Own.Tag)
 	s.tracker = deliver.NewTracker(s.book, s.chains)
 	readers, _ := host.(history.Readers)
 	s.publisher = history.NewPublisher(replica, s.book, s.tracker, s.key, tuning, host, s.otherSequencers, readers)
@@ -133,7 +133,6 @@ func (s *Sequencer) Tick(now time.Time) {
 		return
 	}
 	s.load.Tick(now)
-	s.streams.TakeBackOverdue(now)
 	s.streams.StreamBacklogs()
 	s.heartbeat()
 	if s.service != nil {

@@ -3,7 +3,7 @@
 - **State:** partly fixed
 - **Found by:** [runs on separate machines](../runs/machines-of-release-6.md)
 - **Kind:** slow or stopped
-- **Known issue:** The leader sends about 1,750 bytes for each request, and 2,290 for an EVM chain or while clients wait for the delivery. So a link of 175 MB/s carries at most 100,000 requests a second.
+- **Known issue:** The leader sends 2,300 bytes for each request, where release 5 sent as few as 300 under heavy load. So a link of 175 MB/s carries only 76,000 requests a second.
 - **No test:** It is a rate, which depends on the machines.
 - **How it showed:** Of 100,000 requests a second, 56,000 and 53,000 were served. Release 5 reached about 85,000 on the same machines.
 - **Cause:** There are two. [Frames take one path](../one-path.md), so the leader sends more. And once its commits took over 50 ms, it
@@ -11,5 +11,5 @@
 - **Fix:** Late entries that recur keep a commit margin. With sequencers that lose 40% of their time, 96,000 to 99,000 are served, against mostly 78,000 to 92,000 before, and 91,000 to 97,000 by release 5.
 - **Cost:** While commits are slow, blocks close up to 550 ms earlier, and large penalties may not be on sale.
 - **Test:** `TestCommitsThatAreOftenSlowAreNotPlacedAnewAtEveryCutOff`, which fails without the fix.
-- **Second fix:** [Followers forward the legs](../the-leaders-link.md), which has its costs. `TestAFollowerForwardsTheLeadersLegs` fails without it.
-- **What remains:** The second copy of each entry. A patch there saves it, and makes receipts 7% slower.
+- **Second attempt:** [Followers forwarded the legs](../the-leaders-link.md). That saved a quarter, and was undone for bug 4506.
+- **What remains:** The bytes. The patches there reach 1,100, and make receipts 7% slower.

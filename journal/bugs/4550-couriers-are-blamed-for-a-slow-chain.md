@@ -6,4 +6,5 @@
 - **Cause:** The leader took every late Pong for the [courier's](../the-leaders-link.md) failure, and sent all unconfirmed legs again at each change of way. The chain verified both copies at once.
 - **Fix:** A courier answers each errand. The leader's patience follows its own queue, and it changes a sound way only when all legs are confirmed. A chain verifies one peer's legs at a time, and only new ones.
 - **Cost:** One small message for each message of legs.
+- **Since then:** The couriers are undone (bug 4506). The fix and its tests are in [their patch](../couriers.patch).
 - **Test:** `TestAChainThatIsSlowByItselfIsNotSentItsLegsAgainAndAgain`, `TestCouriersTakeOverWhileTheLeadersLinkIsFull` and `TestLegsThatAnotherPeerHasJustBroughtAreNotVerifiedAgain`.

@@ -1284,6 +1284,7 @@ The command removes the last three from a bug that is no longer open.
 | 4502 | [After an overload, a client left its only given URL for good](4502-a-client-never-returns-after-an-overload.md) | fixed |
 | 4503 | [Each successor paid another surety's worth of a forged advance](4503-each-successor-pays-an-advance-again.md) | fixed |
 | 4504 | [A successor took a late claim only from an archive that ended with the inherited record](4504-a-late-claim-needs-an-archive-of-the-right-length.md) | partly fixed |
+| 4506 | [A follower that fell silent before an outage tripled the receipts that broke](4506-a-silent-courier-breaks-more-promises.md) | fixed |
 | 4530 | [After a quiet time, a step of load far from the leader is refused in part](4530-a-step-of-load-far-from-the-leader-is-shed.md) | open |
 | 4550 | [Couriers are blamed for a slow chain, and for the leader's full link](4550-couriers-are-blamed-for-a-slow-chain.md) | fixed |
 | 4551 | [A leader that is slow most of the time keeps the lead](4551-a-leader-that-is-often-slow-keeps-the-lead.md) | fixed |

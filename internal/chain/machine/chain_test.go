@@ -282,7 +282,7 @@ func TestASealWaitsForLegsInVerificationThatNoPingHasAnnounced(t *testing.T) {
 
 // beginVerifying has the first leg of a block prepared as a real node does, and returns the message for the event loop.
 func (r *rig) beginVerifying(block promise.BlockNumber, tx []byte) any {
-	return VerifyLegsFrom(&protocol.Legs{After: r.state.Cursor(), Block: block, Txs: [][]byte{tx}}, 0, r.state.Rules())
+	return VerifyLegs(&protocol.Legs{After: r.state.Cursor(), Block: block, Txs: [][]byte{tx}}, r.state.Rules())
 }
 
 // A chain that is short of processor time reads a follower's Pings long before it has verified the leader's legs.

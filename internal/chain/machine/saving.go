@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -53,7 +54,7 @@ func (c *Chain) saveLegs(now time.Time) {
 	if s.saved != v.acknowledged {
 		v.acknowledged, v.pendingSince = s.saved, time.Time{}
 		if ls.source != nil {
-			c.net.Send(ls.source.name, &protocol.LegsAck{Cursor: s.saved})
+			c.net.Send(cmp.Or(ls.leader, ls.source.name), &protocol.LegsAck{Cursor: s.saved})
 		}
 	}
 	if s.saved != s.syncing && v.pendingSince.IsZero() {

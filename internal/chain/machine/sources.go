@@ -33,7 +33,7 @@ const (
 )
 
 // legSources is what the chain knows about the sequencers. The source is the one sequencer from which the chain pulls
-// legs. The leader streams even when it is not the source, and the legs that a follower forwards for it count as its own.
+// legs. The leader, or a follower in its place, streams even when it is not the source.
 type legSources struct {
 	replicas       []*replica
 	source         *replica  // nil if there is none, as always while Chain.checked is false
@@ -42,6 +42,7 @@ type legSources struct {
 	behindSince    time.Time // since when the chain has been behind without getting a leg; zero if it is not behind
 	replacedSlowAt time.Time // when a source was last replaced for being slow
 	pingedAt       time.Time // when the last Ping of any replica arrived
+	leader         string    // Legs.Leader of the last new legs
 }
 
 // A replica is what the chain knows about one sequencer.
@@ -166,15 +167,7 @@ func (c *Chain) onDisconnect(now time.Time, r *replica) {
 // also tells a follower that is not the source to stop its stream.
 func (c *Chain) onLegs(now time.Time, r *replica, legs *VerifiedLegs) {
 	ls, s := &c.sources, c.state
-	isLeaders := legs.Leading
-	if legs.Leader != "" {
-		leader := ls.replicaNamed(legs.Leader)
-		isLeaders = leader != nil && leader.isHeard()
-		if isLeaders {
-			r = leader
-		}
-	}
-	isUnwanted := r != ls.source && !isLeaders
+	isUnwanted := r != ls.source && !legs.Leading
 	if isUnwanted && now.Sub(r.stoppedAt) >= silenceLimit {
 		c.stopStream(now, r)
 	}
@@ -187,7 +180,7 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *VerifiedLegs) {
 		switch {
 		case r == ls.source && now.Sub(ls.pulledAt) >= ls.sourceTimeout():
 			c.pull(now, r)
-		case r != ls.source && isLeaders && now.Sub(r.rewoundAt) >= rewindInterval:
+		case r != ls.source && legs.Leading && now.Sub(r.rewoundAt) >= rewindInterval:
 			r.rewoundAt = now
 			c.net.Send(r.name, &protocol.PullLegs{From: before})
 		}
@@ -201,8 +194,9 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *VerifiedLegs) {
 		return
 	}
 	ls.behindSince = time.Time{}
+	ls.leader = legs.Leader
 	// The leader is the first to know legs, so it becomes the source whenever it brings new ones.
-	if isLeaders && r != ls.source {
+	if legs.Leading && r != ls.source {
 		if ls.source != nil {
 			c.stopStream(now, ls.source)
 		}
@@ -348,8 +342,6 @@ func (c *Chain) sendPong(now time.Time, r *replica) {
 		Executed:  c.describeExecuted(),
 		Credited:  s.describeCredited(ping.Unfunded),
 		Forgotten: s.sealed[0].Header.Number,
-
-		TakesForwardedLegs: true,
 	})
 }
 

@@ -13,8 +13,7 @@ import (
 // does it off the event loop.
 type VerifiedLegs struct {
 	*protocol.Legs
-	*verification     // nil if the legs have not been verified yet
-	skipped       int // the legs at the start that verification leaves out
+	*verification // nil if the legs have not been verified yet
 }
 
 // A verification is the result of checking the legs of one message. Verifications are reused through a pool.
@@ -37,10 +36,9 @@ type verifiedTx struct {
 // cheapest for many at once.
 const leastVerifiedShare = 256
 
-// VerifyLegsFrom verifies a message's legs from index first on. Any goroutine may call it.
-func VerifyLegsFrom(legs *protocol.Legs, first int, rules *genesis.Chain) *VerifiedLegs {
-	hints := legs.Hints[min(first*ethtx.HintBytes, len(legs.Hints)):]
-	return &VerifiedLegs{legs, verify(legs.Txs[first:], hints, rules), first}
+// VerifyLegs verifies a message. Any goroutine may call it.
+func VerifyLegs(legs *protocol.Legs, rules *genesis.Chain) *VerifiedLegs {
+	return &VerifiedLegs{legs, verify(legs.Txs, legs.Hints, rules)}
 }
 
 // verify parses and checks raw transactions, and recovers their senders in parallel.
@@ -68,12 +66,12 @@ func verify(raws [][]byte, hints []byte, rules *genesis.Chain) *verification {
 	return v
 }
 
-// txsFrom returns the message's legs from index first on. It verifies them now if they are not all verified yet.
+// txsFrom returns the message's legs from index first on. It verifies them now if the message is not verified yet.
 func (v *VerifiedLegs) txsFrom(first int, rules *genesis.Chain) []verifiedTx {
-	if v.verification == nil || first < v.skipped {
+	if v.verification == nil {
 		return verify(v.Txs[first:], nil, rules).txs
 	}
-	return v.txs[first-v.skipped:]
+	return v.txs[first:]
 }
 
 // release returns the verification to the pool. The results of txsFrom must not be used afterwards.

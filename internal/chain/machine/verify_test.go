@@ -27,7 +27,7 @@ func TestVerificationGivesEachLegItsOwnResult(t *testing.T) {
 		}
 		legs.Txs = append(legs.Txs, raw)
 	}
-	for i, tx := range VerifyLegsFrom(legs, 0, &genesis.Default(GenesisTime).Chains[0]).txs {
+	for i, tx := range VerifyLegs(legs, &genesis.Default(GenesisTime).Chains[0]).txs {
 		wantValid := i%5 != 1
 		isIdentified := tx.From == senders[i%2].Address && tx.Hash == HashOf(legs.Txs[i])
 		if tx.valid != wantValid || (tx.valid && !isIdentified) {

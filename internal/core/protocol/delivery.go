@@ -16,8 +16,6 @@ var deliveryRoutes = []Route{
 	{7, Legs{}, sequencer, chain},
 	{8, ChainStatusReport{}, sequencer, sequencer},
 	{27, LegsAck{}, chain, sequencer},
-	{750, ForwardLegs{}, sequencer, sequencer},
-	{751, ForwardedLegs{}, sequencer, sequencer},
 }
 
 // A Cursor is a place in a chain's stream of legs. It comes after all earlier blocks, and after the legs of Block that
@@ -83,8 +81,6 @@ type Pong struct {
 	Executed *Executed `pb:"651"`
 	// Credited is nil unless the node has an EVM, and the Ping names senders.
 	Credited *Credited `pb:"652"`
-	// TakesForwardedLegs says that the node takes Legs with a Leader for that leader's own. One of release 6 does not.
-	TakesForwardedLegs bool `pb:"750"`
 }
 
 // MaxCreditedSenders bounds a Credited, which goes into the log.
@@ -159,7 +155,7 @@ type Legs struct {
 	PeakGasLimit uint64 `pb:"45"`
 	// VoucherTag makes a Voucher of Sequence and Basis.
 	VoucherTag []byte `pb:"65"`
-	// Leader is set, with Leading, by a follower that forwards the legs for that leader; see ForwardLegs.
+	// Leader is set, with Leading, by a follower of release 5 that streams in that leader's place. The leader gets the LegsAck.
 	Leader string `pb:"90"`
 	// IsUnawaited lets the chain put off its fsync and its LegsAck.
 	IsUnawaited bool `pb:"400"`
@@ -168,21 +164,6 @@ type Legs struct {
 // End returns the cursor after these legs.
 func (l *Legs) End() Cursor {
 	return Cursor{Block: l.Block, Next: l.First + promise.Position(len(l.Txs))}
-}
-
-// ForwardLegs asks a follower to put Count transactions from its own book into Legs, and to send that to a chain's node.
-type ForwardLegs struct {
-	Node  string `pb:"1"`
-	Legs  Legs   `pb:"2"` // without Txs
-	Count uint32 `pb:"3"`
-	// Decided lets the follower decide those legs, unless it is zero.
-	Decided Decided `pb:"4"`
-}
-
-// ForwardedLegs answers a ForwardLegs once its legs have left. So the leader can tell a slow follower from a slow chain.
-type ForwardedLegs struct {
-	Node string `pb:"1"`
-	End  Cursor `pb:"2"`
 }
 
 // ChainStatusReport sends the other sequencers what one sequencer has received from the chains. So an acknowledgement
@@ -194,8 +175,6 @@ type ChainStatusReport struct {
 	UsedMillicores uint64 `pb:"30"`
 	// PricePeaks lets a replica that has just started suggest the prices that its peers do.
 	PricePeaks []PricePeak `pb:"181"`
-	// IsCourier says that the sender acts on ForwardLegs, and is not about to stop.
-	IsCourier bool `pb:"750"`
 }
 
 // A PricePeak is the highest suggested gas price that a chain has recently had, with its Unix time.

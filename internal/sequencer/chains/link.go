@@ -33,8 +33,6 @@ type nodeLink struct {
 	clock      clockReading   // zero until the first prompt answer
 	absence    absence
 	closedAt   time.Time // when the chain's connection to this replica last closed
-
-	leastRoundTrip time.Duration // about the least of the recent ones
 }
 
 // A clockReading is the chain's clock as given in a prompt Pong, and the local time at which the Pong came.
@@ -45,17 +43,15 @@ type clockReading struct {
 
 // A ping is what a replica remembers of a protocol.Ping that it has sent.
 type ping struct {
-	sent   time.Time
-	final  promise.BlockNumber
-	cursor protocol.Cursor
+	sent  time.Time
+	final promise.BlockNumber
 }
 
 // A report is a peer's status of one chain, and the local time at which the status came.
 type report struct {
 	protocol.ChainStatus
-	at        time.Time
-	from      string
-	isCourier bool // as in protocol.ChainStatusReport
+	at   time.Time
+	from string
 }
 
 // keepReport keeps a report in place of the last one from the same peer.
@@ -74,7 +70,6 @@ func (c *nodeLink) HandlePong(now time.Time, m *protocol.Pong) {
 	if i >= uint64(len(c.unanswered)) || !isPlausible(m) {
 		return
 	}
-	c.noteLeastRoundTrip(timing.Elapsed(c.unanswered[i].sent, now))
 	c.lastPong = m
 	c.pongAt = now
 	c.absence.notePong(now, m.Intent)

@@ -164,7 +164,7 @@ func (cm *Monitor) Ping(
 		for _, n := range c.nodes {
 			m.ID = n.nextPing
 			n.nextPing++
-			n.unanswered = append(n.unanswered[max(0, len(n.unanswered)-historyLength):], ping{now, m.Final, m.CommitCursor})
+			n.unanswered = append(n.unanswered[max(0, len(n.unanswered)-historyLength):], ping{now, m.Final})
 			cm.sender.Send(n.name, new(m))
 		}
 	}
@@ -218,7 +218,7 @@ func (cm *Monitor) HandleReport(now time.Time, from string, m *protocol.ChainSta
 		if status.Disconnected {
 			cm.disconnections++
 		}
-		cm.links[i].keepReport(report{ChainStatus: status, at: now, from: from, isCourier: m.IsCourier})
+		cm.links[i].keepReport(report{ChainStatus: status, at: now, from: from})
 	}
 }
 

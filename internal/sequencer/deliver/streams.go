@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/sequencer/book"
 	"github.com/keelhaul/keelhaul/internal/sequencer/chains"
@@ -40,31 +38,19 @@ type legStream struct {
 type nodeStream struct {
 	node   *chains.Node
 	stream legStream
-	route
 }
 
 // A Replica is what this package uses of raftlog.Replica.
 type Replica interface {
 	CaughtUp() bool
-	Timing() raftlog.Timing
-}
-
-// A Host sends legs. Its methods drop them rather than wait for a peer.
-type Host interface {
-	protocol.Sender
-	// SendLegs sends legs to a chain's node.
-	SendLegs(node string, legs *protocol.Legs)
-	// SendErrand sends a follower an errand for those transactions.
-	SendErrand(courier string, errand *protocol.ForwardLegs, txs [][]byte)
 }
 
 // Streams sends the book's legs to their chains.
 type Streams struct {
-	replica Replica
-	book    *book.View
-	tuning  *config.Tuning
-	host    Host
-	tag     func(promise.Sequence, protocol.Basis) []byte // makes protocol.Legs.VoucherTag
+	replica  Replica
+	book     *book.View
+	sendLegs func(node string, legs *protocol.Legs)
+	tag      func(promise.Sequence, protocol.Basis) []byte // makes protocol.Legs.VoucherTag
 
 	byChain          [][]*nodeStream
 	byName           map[string]*nodeStream
@@ -73,14 +59,14 @@ type Streams struct {
 	gathering        admission.ChainSet   // the chains that may have unsent legs
 	hasReaders       bool
 	sentForReadersAt time.Time
-	couriers
 }
 
-// NewStreams returns streams that have no nodes yet.
+// NewStreams returns streams that have no nodes yet. sendLegs must drop legs rather than wait for a chain.
 func NewStreams(
-	replica Replica, book *book.View, tuning *config.Tuning, host Host, tag func(promise.Sequence, protocol.Basis) []byte,
+	replica Replica, book *book.View, sendLegs func(node string, legs *protocol.Legs),
+	tag func(promise.Sequence, protocol.Basis) []byte,
 ) *Streams {
-	return &Streams{replica: replica, book: book, tuning: tuning, host: host, tag: tag}
+	return &Streams{replica: replica, book: book, sendLegs: sendLegs, tag: tag}
 }
 
 // SetNodes must be given chains.Monitor.Nodes whenever those change. The streams of the nodes that stay go on.
@@ -94,7 +80,7 @@ func (ls *Streams) SetNodes(nodes []*chains.Node) {
 		}
 		n := &nodeStream{node: node}
 		if before := known[node.Name()]; before != nil {
-			n.stream, n.route = before.stream, before.route
+			n.stream = before.stream
 		}
 		ls.byChain[chain], ls.byName[node.Name()] = append(ls.byChain[chain], n), n
 	}
@@ -123,20 +109,17 @@ func (ls *Streams) StartLeading(now time.Time) {
 	}
 }
 
-// StopLeading sends the legs that have gathered or are with a courier, and ends the streams of a leader.
+// StopLeading sends the legs that have gathered, and ends the streams of a leader.
 func (ls *Streams) StopLeading() {
-	for chain, n := range ls.nodes {
-		n.reroute("")
-		if !n.stream.behind {
-			ls.streamLegs(chain, n, maxNewLegMessages)
-		}
+	ls.StreamGathered(chains.Turn{})
+	ls.leading = false
+	for _, n := range ls.nodes {
 		n.stream.streaming = false
 	}
-	ls.leading = false
 }
 
 // HandlePull restarts a node's stream at the cursor that the node asks for, or stops a follower's stream.
-func (ls *Streams) HandlePull(now time.Time, node *chains.Node, m *protocol.PullLegs) {
+func (ls *Streams) HandlePull(node *chains.Node, m *protocol.PullLegs) {
 	n := ls.byName[node.Name()]
 	if m.Stop {
 		n.stream.streaming = ls.leading
@@ -144,8 +127,6 @@ func (ls *Streams) HandlePull(now time.Time, node *chains.Node, m *protocol.Pull
 	}
 	// No legs are sent here. The stream is marked as behind, and the next Tick sends one message. So a faulty chain
 	// cannot get legs at a higher rate by sending many pulls.
-	ls.blameCourier(now, n)
-	n.reroute("")
 	n.stream = legStream{streaming: true, streamed: m.From, behind: true}
 }
 
@@ -160,14 +141,9 @@ func (ls *Streams) StreamUrgent(now time.Time, withNewLegs admission.ChainSet, h
 	}
 	ls.hasReaders = hasReaders
 	known, isDueForReaders := ls.book.Genesis().Chains, hasReaders && now.Sub(ls.sentForReadersAt) >= readerSpacing
-	for chain := 0; chain < len(ls.byChain) && ls.hurried != 0; chain++ {
-		if ls.hurried.MayHave(known[chain].ChainID) {
-			ls.hurry(now, chain)
-		}
-	}
 	for chain := range ls.gathering.All {
 		if rules := &known[chain]; isDueForReaders || rules.IsEVM() || ls.hurried.MayHave(rules.ChainID) {
-			ls.streamNewLegs(now, chain)
+			ls.streamNewLegs(chain)
 		}
 		if isDueForReaders {
 			ls.sentForReadersAt = now
@@ -176,28 +152,19 @@ func (ls *Streams) StreamUrgent(now time.Time, withNewLegs admission.ChainSet, h
 	ls.hurried = 0
 }
 
-// hurry makes a chain's legs go without a courier, also those that one has now.
-func (ls *Streams) hurry(now time.Time, chain int) {
-	for _, n := range ls.byChain[chain] {
-		n.directUntil = now.Add(hurryLasts)
-		ls.sendDirectly(chain, n)
-	}
-}
-
 // StreamGathered sends the new legs of some chains. It must precede each Ping, which would otherwise measure their gathering.
-func (ls *Streams) StreamGathered(now time.Time, turn chains.Turn) {
+func (ls *Streams) StreamGathered(turn chains.Turn) {
 	for chain := range ls.byChain {
 		if turn.Has(chain) {
-			ls.streamNewLegs(now, chain)
+			ls.streamNewLegs(chain)
 		}
 	}
 }
 
-func (ls *Streams) streamNewLegs(now time.Time, chain int) {
+func (ls *Streams) streamNewLegs(chain int) {
 	ls.gathering.Remove(chain)
 	for _, n := range ls.byChain[chain] {
 		if !n.stream.behind {
-			ls.chooseRoute(now, chain, n)
 			ls.streamLegs(chain, n, maxNewLegMessages)
 		}
 	}
@@ -228,7 +195,7 @@ func (ls *Streams) streamLegs(chain int, n *nodeStream, maxMessages int) {
 		legs.Leading = ls.leading
 		legs.IsUnawaited = !ls.hasReaders && !ls.hurried.MayHave(ls.book.Genesis().Chains[chain].ChainID)
 		c.streamed = legs.End()
-		ls.send(n, legs)
+		ls.sendLegs(n.node.Name(), legs)
 	}
 	c.behind = ls.book.CommitCursor(chain).Compare(c.streamed) > 0
 }

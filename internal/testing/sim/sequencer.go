@@ -146,11 +146,6 @@ func (s *sequencerNode) SendLegs(chain string, legs *protocol.Legs) {
 	s.Send(chain, legs)
 }
 
-func (s *sequencerNode) SendErrand(courier string, errand *protocol.ForwardLegs, _ [][]byte) {
-	s.counts["legs forwarded"]++
-	s.Send(courier, errand)
-}
-
 // Reply signs and sends an answer, as the real signing goroutines do. It first has the judge check Durable (G5).
 func (s *sequencerNode) Reply(draft *answer.Draft) {
 	s.judge.durable(s.replica, "signs")

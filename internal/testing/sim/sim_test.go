@@ -149,7 +149,7 @@ func checkCoverage(t *testing.T, totals map[string]int) {
 		"refused: chain_lagging", "refused: exposure_limit", "refused: collateral_exhausted", "refused: nonce_too_high",
 		"refused: unavailable", "refused: underpriced", "late answer",
 		"checkpoint installed", "fetched checkpoint discarded", "power cut during a checkpoint",
-		"entries read for a follower", "legs forwarded",
+		"entries read for a follower",
 	}
 	for _, f := range allFaults {
 		wanted = append(wanted, "fault: "+f.name)
