@@ -187,6 +187,19 @@ func TestACrowdLeavesALimpingGatewayBitByBitAndNotAllForTheNearest(t *testing.T)
 	})
 }
 
+func TestACrowdThatIsGivenAllGatewaysLeavesALimpingOneAndComesBack(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCrowd(t)
+		c.start(3)
+		c.run(2*time.Second, nil)
+		c.run(6*time.Second, func(g *[3]crowdGateway) { g[0].toLeader = 40 * time.Millisecond })
+		c.expectSpread("beside the limping gateway", 1, 2)
+		c.run(0, func(g *[3]crowdGateway) { g[0].toLeader = 0 })
+		c.idle(time.Minute)
+		c.expectSpread("a minute after the limp", 0, 1, 2)
+	})
+}
+
 func TestACrowdSettlesAtNoDistantGateway(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := newCrowd(t)

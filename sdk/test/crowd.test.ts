@@ -96,6 +96,16 @@ test('a crowd leaves a limping gateway bit by bit, and not all for the nearest',
   crowd.expectSpread(1, 2)
 })
 
+test('a crowd that is given all gateways leaves a limping one, and comes back', async (t) => {
+  const crowd = new Crowd(t)
+  crowd.start(3)
+  await crowd.run(3_000)
+  await crowd.run(8_000, { toLeaderMs: 40 })
+  crowd.expectSpread(1, 2)
+  await crowd.run(20_000)
+  crowd.expectSpread(0, 1, 2)
+})
+
 test('a crowd settles at no distant gateway', async (t) => {
   const crowd = new Crowd(t)
   crowd.start(3)

@@ -328,11 +328,9 @@ func TestAFailoverOverASlowLinkTakesAtMostThreeSeconds(t *testing.T) {
 	}
 }
 
-// delaySequencers gives all links between the sequencers that delay. It is then the only fault: a false frame, which
-// the story would otherwise draw by the time of day, takes two more of those round trips to drop.
+// delaySequencers gives all links between the sequencers that delay.
 func (s story) delaySequencers(delay millis) {
 	for _, sender := range s.sequencers {
-		sender.isFalseFrame = func() bool { return false }
 		for _, listener := range s.sequencers {
 			sender.links[listener.index].lag = delay
 		}
@@ -397,6 +395,26 @@ func TestASuddenRiseOfAllRoundTripsTo900MsHoldsRequestsUpForAtMostThreeSeconds(t
 	for later := millis(0); later < 500; later += 125 {
 		expectAReceiptSoonAfterADelay(t, later, 450)
 	}
+}
+
+func TestASuddenDelayWithAFalseFrameHoldsRequestsUpForAtMostThreeSeconds(t *testing.T) {
+	t.Parallel()
+	s := newStory(t)
+	s.delaySequencers(320)
+	earlier := s.counts["false frame"]
+	for _, sequencer := range s.sequencers {
+		sequencer.isFalseFrame = func() bool { return s.counts["false frame"] == earlier }
+	}
+	gap := s.timeUntilPromise(s.now)
+	if gap > 4200 {
+		t.Errorf("there was no receipt for %v", gap.duration())
+	}
+	knownbug.Expect(t, 4507, func() error {
+		if gap > 3000 {
+			return fmt.Errorf("with a false frame, there was no receipt for %v", gap.duration())
+		}
+		return nil
+	})
 }
 
 func expectAReceiptSoonAfterADelay(t *testing.T, later, delay millis) {

@@ -41,10 +41,7 @@ func TestStalls(t *testing.T) {
 			return newWorldOf([]scenario{allKilled, allPaused}, seed, nil).play()
 		}, func(seed uint64, r Result) bool {
 			report(t, seed, r)
-			for _, what := range []string{
-				"all are killed just after a signature", "all are paused just after a signature",
-				"broken and paid, with a receipt from before a death",
-			} {
+			for _, what := range []string{"all are killed just after a signature", "all are paused just after a signature"} {
 				totals[what] += r.Counts[what]
 			}
 			return true
