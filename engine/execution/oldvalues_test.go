@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 
@@ -33,5 +34,29 @@ func TestASealRefusesAValueThatItsParentDoesNotHave(t *testing.T) {
 			want(t, "whether the seal has failed, and has told of damage", errors.Is(err, errOldValue) && reported == err, true)
 			want(t, "the head", r.chain.CurrentBlock().Number.Uint64(), 1)
 		})
+	}
+}
+
+// Guarantees: G24.
+func TestATrieNodeThatTheCommitMissesIsDamage(t *testing.T) {
+	counter := crypto.CreateAddress(alice, 0)
+	r, db := newRig(t), rawdb.NewMemoryDatabase()
+	r.flatCacheMiB = 1
+	r.start(db)
+	r.seal(r.block(1, r.call(nil, "66"+"5f546001015f55"+"5f5260076019f3"), r.call(&counter, "")))
+	r.chain.Stop()
+	entries := db.NewIterator(nil, nil)
+	for entries.Next() { // The leaf of the counter's slot is stored under its hash.
+		if len(entries.Key()) == common.HashLength && bytes.Contains(entries.Value(), crypto.Keccak256(common.Hash{}.Bytes())) {
+			rawdb.DeleteLegacyTrieNode(db, common.Hash(entries.Key()))
+		}
+	}
+	entries.Release()
+	r.start(db)
+	var reported error
+	r.OnDamage = func(err error) { reported = err }
+	_, err := r.trySeal(r.block(2, r.call(&counter, "")))
+	if err == nil || reported == nil {
+		t.Errorf("the seal has ended with %v, and has told of %v", err, reported)
 	}
 }

@@ -131,7 +131,7 @@ func (e *Engine) store(header *types.Header, body *types.Body, receipts types.Re
 		return nil
 	})
 	root, err := s.Commit(e.chain.Config().Rules(header.Number, true, header.Time), header.Number.Uint64())
-	if err := cmp.Or(err, hashing.Wait()); err != nil {
+	if err := cmp.Or(s.Error(), err, hashing.Wait()); err != nil { // Commit passes on only the text of the state's error.
 		return nil, err
 	}
 	complete := whole.Header()

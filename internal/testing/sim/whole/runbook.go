@@ -101,7 +101,7 @@ func (w *world) recover(wantsSuccessor bool) {
 	}
 	plan, err := w.run(append([]string{"recover", "plan"}, arguments...)...)
 	if alone := loneSigner.FindAllStringSubmatch(fmt.Sprint(plan, err), -1); alone != nil { // No member's key is stolen here.
-		w.judge.counts["recoveries that trusted one member's page"]++
+		w.judge.counts[trustedOneMember]++
 		for _, match := range alone {
 			arguments = append(arguments, "--trust-pages", match[1])
 		}
@@ -125,6 +125,9 @@ func (w *world) recover(wantsSuccessor bool) {
 	}
 	w.install(out)
 }
+
+// trustedOneMember counts the recoveries that needed --trust-pages. A chain gathers a second signature, so they must be rare.
+const trustedOneMember = "recoveries that trusted one member's page"
 
 // loneSigner matches the ID of a certificate that has signed the newest page alone.
 var loneSigner = regexp.MustCompile(`([0-9a-f]{24}), up to block \d+: it is of \S+, and no other member`)

@@ -143,6 +143,9 @@ func TestSeeds(t *testing.T) {
 			t.Errorf("%d seeds show bug %d, and at most %d may", shown, bug, most)
 		}
 	}
+	if trusted, most := totals[trustedOneMember], 1+int(count/400); trusted > most {
+		t.Errorf("there were %d %s, and at most %d may be", trusted, trustedOneMember, most)
+	}
 	if t.Failed() {
 		t.Log("for a seed's story: go test ./internal/testing/sim/whole -run Seeds -v -seeds 1 -first SEED")
 	}
