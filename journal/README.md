@@ -358,6 +358,7 @@ has the latest figures.
   overload and crowds found no loss of a promise, one bug of the bench, and answers lost at a full gateway.
 - [runs/check-of-the-new-path.md](runs/check-of-the-new-path.md): An independent check of receipts at the commit found no wrong
   answer, a crash of gateways, and two bugs of a chain's slow disk.
+- [runs/figures-of-release-7.md](runs/figures-of-release-7.md): Release 7 in turn with release 6, at the full load: as quick, on a disk that stayed quick.
 - [runs/machines-of-release-7.md](runs/machines-of-release-7.md): Release 7 on separate machines: where the time goes, floods, and the changes to the link and to overload.
 - [runs/machines-of-release-6.md](runs/machines-of-release-6.md): Release 6 on separate machines: the ceiling, an hour at 100,000 a second, surges and losses of power.
 - [runs/machines-of-release-4.md](runs/machines-of-release-4.md): On separate machines, release 4 served everything 2 s after a

@@ -1,5 +1,8 @@
 # Release 7 on separate machines
 
+**Forwarding the legs through followers, the *couriers*, was [undone](../the-leaders-link.md#why-the-couriers-were-undone) in `979a69bc`.** The leader sends 2,300 bytes a request again.
+So the runs with couriers, among them all "after the changes", are not of the final build.
+
 ## The questions
 
 On one machine the nodes share their cores and one disk, and no link is ever full. Bugs 3240, 4103 and 4104 never showed there. So only separate machines can answer these:
