@@ -1,12 +1,12 @@
 package execution
 
 import (
-	"bytes"
 	"errors"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/rawdb"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/ethdb"
 )
@@ -45,17 +45,16 @@ func TestATrieNodeThatTheCommitMissesIsDamage(t *testing.T) {
 	r.start(db)
 	r.seal(r.block(1, r.call(nil, "66"+"5f546001015f55"+"5f5260076019f3"), r.call(&counter, "")))
 	r.chain.Stop()
-	entries := db.NewIterator(nil, nil)
-	for entries.Next() { // The leaf of the counter's slot is stored under its hash.
-		if len(entries.Key()) == common.HashLength && bytes.Contains(entries.Value(), crypto.Keccak256(common.Hash{}.Bytes())) {
-			rawdb.DeleteLegacyTrieNode(db, common.Hash(entries.Key()))
-		}
+	// Only the counter loses its trie. The library's workers race to note their errors if two accounts do.
+	account, err := types.FullAccount(rawdb.ReadAccountSnapshot(db, crypto.Keccak256Hash(counter[:])))
+	if err != nil {
+		t.Fatal(err)
 	}
-	entries.Release()
+	rawdb.DeleteLegacyTrieNode(db, account.Root)
 	r.start(db)
 	var reported error
 	r.OnDamage = func(err error) { reported = err }
-	_, err := r.trySeal(r.block(2, r.call(&counter, "")))
+	_, err = r.trySeal(r.block(2, r.call(&counter, "")))
 	if err == nil || reported == nil {
 		t.Errorf("the seal has ended with %v, and has told of %v", err, reported)
 	}

@@ -1289,6 +1289,7 @@ The command removes the last three from a bug that is no longer open.
 | 4508 | [A test of the leader's checker could hang](4508-a-test-of-the-checker-could-hang.md) | fixed |
 | 4509 | [The older models of overload hear a heartbeat every millisecond](4509-the-models-of-overload-beat-too-often.md) | open |
 | 4510 | [A trie node that the commit missed was not taken for damage](4510-a-missing-trie-node-was-not-damage.md) | fixed |
+| 4511 | [Once, service fell to a third some seconds after a flood](4511-a-collapse-after-a-flood.md) | open |
 | 4530 | [After a quiet time, a step of load far from the leader is refused in part](4530-a-step-of-load-far-from-the-leader-is-shed.md) | open |
 | 4550 | [Couriers are blamed for a slow chain, and for the leader's full link](4550-couriers-are-blamed-for-a-slow-chain.md) | fixed |
 | 4551 | [A leader that is slow most of the time keeps the lead](4551-a-leader-that-is-often-slow-keeps-the-lead.md) | fixed |
