@@ -55,7 +55,7 @@ func joinLegs(messages []any) (joined []any) {
 // continues reports whether legs starts exactly where earlier ends, and is sent for the same leader.
 func continues(legs, earlier *protocol.Legs) bool {
 	start := protocol.Cursor{Block: legs.Block, Next: legs.First}
-	return start == earlier.End() && legs.After == start && legs.Leading == earlier.Leading && legs.Leader == earlier.Leader
+	return start == earlier.End() && legs.After == start && legs.Leading == earlier.Leading
 }
 
 // verifyIfNew turns a Legs message into VerifiedLegs, and returns any other message unchanged. It skips a message whose

@@ -52,14 +52,6 @@ type gateway struct {
 	slots     slotMemory
 	// bookEnd is Forwarder.BookEnd, as of the last results.
 	bookEnd atomic.Pointer[protocol.BookEnd]
-	// nextHeartbeat is nil while no call waits for the leader's next heartbeat.
-	nextHeartbeat atomic.Pointer[awaitedHeartbeat]
-}
-
-// An awaitedHeartbeat has the slots of a heartbeat once arrived is closed.
-type awaitedHeartbeat struct {
-	arrived chan struct{}
-	slots   []protocol.OpenSlot
 }
 
 func newGateway(n *node.Node) *gateway {
@@ -94,10 +86,6 @@ func (g *gateway) Receive(now time.Time, from string, message any) {
 		g.slots.note(now, heartbeat.Slots, g.node.Net.Tuning.Cutoff)
 		g.feed.NoteNext(now, heartbeat.NextSequence)
 		g.pipeline.Hear(now, heartbeat)
-		if awaited := g.nextHeartbeat.Swap(nil); awaited != nil {
-			awaited.slots = g.Slots()
-			close(awaited.arrived)
-		}
 	} else if isHeartbeat && heartbeat.HandsOver {
 		g.pipeline.NoteHandOver(now)
 	}
@@ -226,8 +214,7 @@ func (g *gateway) LatestReceipt(ctx context.Context, txHash common.Hash) (*promi
 }
 
 // CommitCursor implements ethrpc.Backend. A heartbeat may be older than a receipt that another gateway has given, so it makes
-// a query. A leader of release 5 tells the cursor only in its next heartbeat, which follows the answer on their connection.
-// The caller waits until the chain has those legs, so the query asks the leader to send them at once.
+// a query. The caller waits until the chain has those legs, so the query asks the leader to send them at once.
 func (g *gateway) CommitCursor(ctx context.Context, chain int) (cursor protocol.Cursor, err error) {
 	p := pipeline.NewRequest(ctx, &protocol.Request{Kind: protocol.KindReceipt})
 	if chains := g.node.Net.Current().Chains; 0 <= chain && chain < len(chains) {
@@ -239,23 +226,7 @@ func (g *gateway) CommitCursor(ctx context.Context, chain int) (cursor protocol.
 	if end := g.bookEnd.Load(); end != nil && chain < len(end.CommitCursors) {
 		return end.CommitCursors[chain], nil
 	}
-	var awaited *awaitedHeartbeat
-	for awaited == nil {
-		g.nextHeartbeat.CompareAndSwap(nil, &awaitedHeartbeat{arrived: make(chan struct{})})
-		awaited = g.nextHeartbeat.Load()
-	}
-	fairqueue.Wait(ctx, func() {
-		select {
-		case <-awaited.arrived:
-			if chain < len(awaited.slots) {
-				cursor = awaited.slots[chain].CommitCursor
-				return
-			}
-		case <-ctx.Done():
-		}
-		err = refusal.Unavailable
-	})
-	return cursor, err
+	return cursor, refusal.Unavailable
 }
 
 // query forwards a query for a call that the JSON-RPC server has not shown to the load shedder, and waits for the

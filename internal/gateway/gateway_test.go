@@ -166,7 +166,7 @@ type fakeLeader struct {
 	closesChains    bool
 	// editSlots, if set, changes the slots of each heartbeat.
 	editSlots func([]protocol.OpenSlot)
-	// end, if set, comes with each answer.
+	// end, if set, comes with each answer in place of what the heartbeats say.
 	end *protocol.BookEnd
 	// hurried has the AwaitedChains of all frames.
 	hurried atomic.Uint64
@@ -180,6 +180,10 @@ type fakeLeader struct {
 func (l *fakeLeader) Flush(time.Time) {}
 
 func (l *fakeLeader) Tick(time.Time) {
+	l.node.Transport.Send("gateway-1", &protocol.Heartbeat{Epoch: l.epoch, Leading: true, Slots: l.slots(), Log: l.log, NextSequence: l.next})
+}
+
+func (l *fakeLeader) slots() []protocol.OpenSlot {
 	slots := slices.Repeat([]protocol.OpenSlot{{OpenBlock: 9, GasLeft: 1000, Accepting: !l.closesChains}}, 6)
 	slots[0].CommitCursor = protocol.Cursor{Block: 9, Next: 4}
 	slots[0].LastLostBlock = l.lastLost
@@ -192,7 +196,7 @@ func (l *fakeLeader) Tick(time.Time) {
 	if l.editSlots != nil {
 		l.editSlots(slots)
 	}
-	l.node.Transport.Send("gateway-1", &protocol.Heartbeat{Epoch: l.epoch, Leading: true, Slots: slots, Log: l.log, NextSequence: l.next})
+	return slots
 }
 
 func (l *fakeLeader) Receive(_ time.Time, from string, message any) {
@@ -206,11 +210,24 @@ func (l *fakeLeader) Receive(_ time.Time, from string, message any) {
 	}
 	l.hurried.Or(uint64(s.AwaitedChains))
 	a := &protocol.Answer{Incarnation: s.Incarnation, Session: s.Session, Frame: s.Frame, End: l.end}
+	if a.End == nil {
+		a.End = &protocol.BookEnd{NextSequence: l.next}
+		for _, slot := range l.slots() {
+			a.End.CommitCursors = append(a.End.CommitCursors, slot.CommitCursor)
+		}
+	}
 	for in := (wire.Reader{Rest: s.Requests}); in.More(); {
 		r := protocol.ReadRequests(&in, make([]protocol.Request, 1))[0]
 		a.Outcomes = append(a.Outcomes, l.decide(&r, a))
 	}
 	l.node.Transport.Send(from, a)
+	if s.AwaitedChains != 0 { // Every chain has its legs at once, or has sealed their blocks.
+		delivered := &protocol.Delivered{Epoch: l.epoch}
+		for _, chain := range l.node.Net.Genesis.Chains {
+			delivered.Chains = append(delivered.Chains, protocol.DeliveredLegs{ChainID: chain.ChainID, End: protocol.Cursor{Block: 1 << 30}})
+		}
+		l.node.Transport.Send(from, delivered)
+	}
 }
 
 // decide returns the outcome of one request, and adds the batch of the request's promise to the answer.

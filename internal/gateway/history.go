@@ -11,7 +11,6 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/valyala/fastjson"
 
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/resolver"
 	"github.com/keelhaul/keelhaul/internal/gateway/sequenced"
@@ -63,14 +62,16 @@ func (g *gateway) ReceiptAfter(ctx context.Context, txHash common.Hash, after pr
 	return cmp.Or(newer, alone), nil
 }
 
-// nextSequence returns a number beyond every promise that was made before the call. It asks the leader about a transaction,
-// and returns the LatestReceipt of that too.
+// nextSequence returns a number beyond every promise that was made before the call. A heartbeat may be older than a receipt that
+// another gateway has given, so it asks the leader about a transaction, and returns the LatestReceipt of that too.
 func (g *gateway) nextSequence(ctx context.Context, txHash common.Hash) (end promise.Sequence, latest *promise.Receipt, err error) {
-	end, err = g.feed.NextSequence(ctx, func(ctx context.Context) (_ *protocol.BookEnd, err error) {
-		latest, err = g.LatestReceipt(ctx, txHash)
-		return g.bookEnd.Load(), err
-	})
-	return end, latest, err
+	if latest, err = g.LatestReceipt(ctx, txHash); err != nil {
+		return 0, nil, err
+	}
+	if end := g.bookEnd.Load(); end != nil {
+		return end.NextSequence, latest, nil
+	}
+	return 0, nil, refusal.Unavailable
 }
 
 // WereOverridden implements resolver.Sequencers.

@@ -38,6 +38,5 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 			"registryVersion": n.Net.Current().RegistryVersion,
 		}
 	}
-	n.Prepare = new(uplink).receive
 	return n.Run(ctx, g)
 }

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 	"testing"
@@ -8,7 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
+	"github.com/keelhaul/keelhaul/internal/platform/anchor"
 	"github.com/keelhaul/keelhaul/internal/sequencer/witnesses"
 )
 
@@ -40,32 +41,6 @@ func TestAnyOneAnchorKeepsSequencersDownWhoseDisksAllWentBack(t *testing.T) {
 	}
 }
 
-// The leader's disk stalls. A follower of release 5 acknowledges without an anchor, and its envelopes count no writes of one.
-//
-// Guarantees: G35.
-func TestNoReceiptLeavesBeforeSomeAnchorHasItsPromise(t *testing.T) {
-	for _, areFollowersOld := range []bool{false, true} {
-		c, _ := newOldCluster(t, genesis.Release5)
-		leader := c.leader()
-		c.loses = func(e envelope) bool {
-			if m, isRaft := e.message.(*protocol.Raft); isRaft && areFollowersOld && e.from != leader.name {
-				m.Writes = 0
-			}
-			return false
-		}
-		c.run(timing.SlowHeartbeatInterval)
-		leader.slow = true
-		c.propose()
-		if c.run(40 * time.Millisecond); (len(c.replies) == 0) != areFollowersOld {
-			t.Errorf("the followers are of release 5: %t, and %d receipts have left", areFollowersOld, len(c.replies))
-		}
-		leader.slow = false
-		if c.run(2 * timing.HeartbeatInterval); len(c.promisedBlocks()) != 1 {
-			t.Error("the leader's anchor has released no receipt")
-		}
-	}
-}
-
 // The sequencers go back to before their upgrade, when their logs had no anchors, and the chains forget too.
 //
 // Guarantees: G35.
@@ -73,12 +48,12 @@ func TestTheAnchorOfRelease5IsAWitness(t *testing.T) {
 	for _, goesBack := range []bool{false, true} {
 		c, _ := newOldCluster(t, genesis.Release5)
 		c.run(100 * time.Millisecond)
-		restore, earlier := c.backUp(), c.leader().witnesses.ForOldAnchor()
+		restore, earlier := c.backUp(), oldAnchorOf(c.leader())
 		c.propose()
 		if c.run(100 * time.Millisecond); !goesBack {
 			restore = c.backUp()
 		}
-		written := c.leader().witnesses.ForOldAnchor()
+		written := oldAnchorOf(c.leader())
 		restore(anchorsAreLost)
 		c.replicas[1].witnesses.Remember(written)
 		c.replicas[2].witnesses.Remember(earlier) // A follower of release 5 writes its anchor at leisure.
@@ -108,4 +83,12 @@ func TestSequencersNeedNoAnchorsUntilSettlementHasRulesUnderWhichTheyPromise(t *
 			}
 		}
 	}
+}
+
+// oldAnchorOf returns what release 5 would have written to a replica's anchor.
+func oldAnchorOf(r *replica) (p anchor.Point) {
+	p.Height = uint64(r.book.NextSequence() - 1)
+	binary.BigEndian.PutUint64(p.Hash[:], r.book.Basis().Term)
+	binary.BigEndian.PutUint64(p.Hash[8:], r.book.Basis().Index)
+	return p
 }

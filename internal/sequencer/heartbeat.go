@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -81,10 +80,6 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		Log:             s.log.Era,
 		Held:            s.eras.Known().Held.Basis,
 		NextSequence:    s.publisher.NextSequence(),
-		Applied:         protocol.Basis(s.Replica.Position().Applied),
-		LogEnd:          protocol.Basis(cmp.Or(s.Replica.Position().Durable, s.Replica.Position().Last)),
-		TakesTerms:      true,
-		HasRelease5:     s.book.Rules() >= admission.Rules10,
 		NeedsUpgrade:    s.book.NeedsUpgrade(),
 		HasRelease6:     s.hasRelease6(),
 		HasRelease7:     s.book.Rules() >= admission.Rules12,

@@ -52,11 +52,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Status = func() (bool, map[string]any) { return h.sequencer.status() }
 	n.Prepare = h.prepare
 	h.registerMetrics()
-	var lastPromise anchor.Point
-	n.Leaving = func(time.Time) bool {
-		lastPromise = h.sequencer.witnesses.ForOldAnchor()
-		return h.sequencer.PrepareToStop()
-	}
+	n.Leaving = func(time.Time) bool { return h.sequencer.PrepareToStop() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
 	h.followReplicas()
 	if err := h.supplyRelays(running); err != nil {
@@ -66,10 +62,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	waiver.Offer(n, func(waived []string) waiver.Answer { return h.sequencer.Waive(waived...) })
 	h.Streamer = history.NewStreamer(n.Transport, &h.signer)
 	defer h.KeepSignatures(n)()
-	if err := n.Run(ctx, h); err != nil {
-		return err
-	}
-	return h.oldAnchor.Advance(lastPromise)
+	return n.Run(ctx, h)
 }
 
 // followReplicas lets the operator add and remove sequencers, and makes this one ask new members of settlement.

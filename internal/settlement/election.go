@@ -167,7 +167,6 @@ func (e *electorate) receive(from string, message any) {
 
 // hearWitness returns the ticket that the witness has yet to echo, or 0.
 func (e *electorate) hearWitness(name string, seen protocol.Seen) (ticket uint64) {
-	seen.Ticket = e.echoed(seen.Ticket)
 	if e.witnesses.hear(name, seen) {
 		e.reportedAt = time.Time{} // An election may be waiting for just this node.
 	}
@@ -175,14 +174,6 @@ func (e *electorate) hearWitness(name string, seen protocol.Seen) (ticket uint64
 		return 0
 	}
 	return e.witnesses.Ticket()
-}
-
-// echoed returns the ticket that an answer counts for. Release 5 echoes none, and knows no intact majority.
-func (e *electorate) echoed(ticket uint64) uint64 {
-	if ticket == 0 && e.witnesses.Ticket() != 0 && !e.advice.IsUpgraded && !e.log.Trust().HasIntactMajority {
-		return e.witnesses.Ticket()
-	}
-	return ticket
 }
 
 // waive is for waiver.Offer.
@@ -270,7 +261,7 @@ func (e *electorate) exchangeReports() map[string]*protocol.DiskReport {
 		own.SeesFork = own.SeesFork || p.differs
 		if p.report != nil {
 			reports[p.name] = p.report
-			e.witnesses.hearPeer(p.report, e.echoed(p.report.Ticket))
+			e.witnesses.hearPeer(p.report, p.report.Ticket)
 		}
 	}
 	own.Ticket, own.Witnessed = e.witnesses.Ticket(), e.witnesses.furthest()

@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -54,7 +53,7 @@ func (c *Chain) saveLegs(now time.Time) {
 	if s.saved != v.acknowledged {
 		v.acknowledged, v.pendingSince = s.saved, time.Time{}
 		if ls.source != nil {
-			c.net.Send(cmp.Or(ls.leader, ls.source.name), &protocol.LegsAck{Cursor: s.saved})
+			c.net.Send(ls.source.name, &protocol.LegsAck{Cursor: s.saved})
 		}
 	}
 	if s.saved != s.syncing && v.pendingSince.IsZero() {

@@ -33,7 +33,7 @@ const (
 )
 
 // legSources is what the chain knows about the sequencers. The source is the one sequencer from which the chain pulls
-// legs. The leader, or a follower in its place, streams even when it is not the source.
+// legs. The leader streams even when it is not the source.
 type legSources struct {
 	replicas       []*replica
 	source         *replica  // nil if there is none, as always while Chain.checked is false
@@ -42,7 +42,6 @@ type legSources struct {
 	behindSince    time.Time // since when the chain has been behind without getting a leg; zero if it is not behind
 	replacedSlowAt time.Time // when a source was last replaced for being slow
 	pingedAt       time.Time // when the last Ping of any replica arrived
-	leader         string    // Legs.Leader of the last new legs
 }
 
 // A replica is what the chain knows about one sequencer.
@@ -194,7 +193,6 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *VerifiedLegs) {
 		return
 	}
 	ls.behindSince = time.Time{}
-	ls.leader = legs.Leader
 	// The leader is the first to know legs, so it becomes the source whenever it brings new ones.
 	if legs.Leading && r != ls.source {
 		if ls.source != nil {

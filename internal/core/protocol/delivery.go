@@ -75,7 +75,7 @@ type Pong struct {
 	StalledBy Closure `pb:"731"`
 	// CutOff says that settlement goes on without this node. So its twin's blocks become final, whatever this one holds.
 	CutOff bool `pb:"70"`
-	// Saved is nil from a node of release 5, which has all that it holds on disk.
+	// Saved says how much of that is on disk.
 	Saved *Saved `pb:"400"`
 	// Executed is nil unless the node has an EVM, and an engine that works.
 	Executed *Executed `pb:"651"`
@@ -155,8 +155,6 @@ type Legs struct {
 	PeakGasLimit uint64 `pb:"45"`
 	// VoucherTag makes a Voucher of Sequence and Basis.
 	VoucherTag []byte `pb:"65"`
-	// Leader is set, with Leading, by a follower of release 5 that streams in that leader's place. The leader gets the LegsAck.
-	Leader string `pb:"90"`
 	// IsUnawaited lets the chain put off its fsync and its LegsAck.
 	IsUnawaited bool `pb:"400"`
 }

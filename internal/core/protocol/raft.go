@@ -64,7 +64,7 @@ type Raft struct {
 	PermitRound uint64 `pb:"420"`
 	PermitIndex uint64 `pb:"421"`
 
-	// These fields are from the sender's anchor; see raftlog.Trust. The release before keeps none, and leaves them zero.
+	// These fields are from the sender's anchor; see raftlog.Trust.
 	Intact        bool   `pb:"440"` // the sender is Suspect, and has forgotten nothing
 	VouchesForEnd bool   `pb:"441"` // its anchor was neither lost nor disowned
 	Owed          Basis  `pb:"442"`

@@ -40,18 +40,12 @@ type Heartbeat struct {
 	RegistryVersion uint64 `pb:"45"`
 	// NextSequence is that of the sender's book, or 0 if the sender cannot serve a SequencedTransfer.
 	NextSequence promise.Sequence `pb:"115"`
-	// TakesTerms and HasRelease5 say that the sender's book has the rules of release 3, and those of release 5.
-	TakesTerms  bool `pb:"110"`
-	HasRelease5 bool `pb:"180"`
 	// NeedsUpgrade says that the sender's book admits nothing, because its rules are older than those of release 5.
 	NeedsUpgrade bool `pb:"330"`
 	// HasRelease6 says that the sender's book takes the requests that Request.NeedsRelease6 describes.
 	HasRelease6 bool `pb:"320"`
 	// HasRelease7 says the same of Request.NeedsRelease7.
 	HasRelease7 bool `pb:"730"`
-	// Only a gateway of release 5 reads LogEnd and Applied, and vouches by them to the sequencers of its release.
-	// LogEnd is the last entry on the sender's disk, committed or not. If the disk has none, it is the last of its log.
-	LogEnd Basis `pb:"210"`
 	// RoundTripUs is what the slower round trips between the sender and this gateway have lately taken.
 	RoundTripUs uint64 `pb:"480"`
 	// HandsOver says that the sender is passing the lead on, or has just done so.
@@ -60,8 +54,6 @@ type Heartbeat struct {
 	IsOutbid bool `pb:"610"`
 	// Grant is what this gateway may have under way. A leader of release 6 sends none.
 	Grant Grant `pb:"790"`
-	// Applied is the last entry that the sender has applied. It is zero if the sender sets no Answer.Basis.
-	Applied Basis `pb:"164"`
 }
 
 // HeartbeatAck answers a Heartbeat. It lets a leader notice that it has lost gateways which a follower still reaches.
@@ -154,7 +146,6 @@ type DeliveredLegs struct {
 //
 // A request that already has an old promise needs that promise's batch to be signed again, which is costly. Such a
 // request's outcome is Deferred, so that it delays no other. A second Answer, with Late set, has only those outcomes.
-// A Late answer of release 5 may defer some of its outcomes again, and the next has only those.
 // Late here has nothing to do with a late entry.
 //
 // A request that waits in the book gets a ticket in place of its outcome. The outcome follows in an Answer that names
@@ -174,11 +165,9 @@ type Answer struct {
 	Unheld Basis `pb:"8"`
 	// IsRevised says that a later entry than the requests' own had a part in their outcomes.
 	IsRevised bool `pb:"9"`
-	// Basis covers the promises of a frame's first answer, and of its late ones.
-	Basis Basis `pb:"164"`
-	// MayBeUndelivered says that the chains may lack the legs of these promises. Release 5 answered only once they had them.
+	// MayBeUndelivered is always set. Without it, a gateway of release 6 would not wait for the delivery of legs.
 	MayBeUndelivered bool `pb:"400"`
-	// End comes with each first answer that has the outcome of a query. Release 5 sends none.
+	// End comes with each first answer that has the outcome of a query.
 	End *BookEnd `pb:"401"`
 }
 
@@ -265,6 +254,13 @@ type SignedBatch struct {
 	Batch     promise.Batch     `pb:"1"`
 	Tree      []byte            `pb:"2"` // promise.Tree, flat; empty for the batch of an earlier frame
 	Signature promise.Signature `pb:"3"`
-	// Leaves has the hashes of the deferred promises, if a leader of release 5 has omitted Tree.
-	Leaves []common.Hash `pb:"90"`
+}
+
+// FlattenTree returns a tree in the form of SignedBatch.Tree.
+func FlattenTree(tree promise.Tree) []byte {
+	flat := make([]byte, 0, len(tree)*common.HashLength)
+	for i := range tree {
+		flat = append(flat, tree[i][:]...)
+	}
+	return flat
 }

@@ -169,18 +169,6 @@ func TestAnEstimateWithoutAPriceWaitsOnlyForEtherThatIsOnItsWay(t *testing.T) {
 	}
 }
 
-func TestAnEstimateAtANodeOfRelease5WaitsForThePromisedLegs(t *testing.T) {
-	var isShown atomic.Bool
-	url := serveEVM(t, map[string]func(jsonrpc.Params) any{
-		"eth_getHeaderByNumber": func(jsonrpc.Params) any { return isShown.Swap(true) },
-		"eth_estimateGas":       func(jsonrpc.Params) any { return isShown.Load() },
-	})
-	var waited bool
-	if err := jsonrpc.Call(t.Context(), url, &waited, "eth_estimateGas", map[string]any{"to": common.Address{1}}); !waited {
-		t.Errorf("it has not waited, and the error is %v", err)
-	}
-}
-
 func TestASubscriptionToLogsIsAFilterWithItsRange(t *testing.T) {
 	url := serveEVM(t, map[string]func(jsonrpc.Params) any{
 		"eth_getHeaderByNumber": func(jsonrpc.Params) any { return true },

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"maps"
 	"math/big"
 	"slices"
@@ -87,9 +86,6 @@ func (e *endpoint) relayAtPending(ctx context.Context, method string, p jsonrpc.
 	}
 	var result jsonrpc.Encoded
 	err = e.read(ctx, callTimeout, &result, "keelhaul_atPending", e.withOpenBlock(promised), method, p.Any())
-	if answer, isAnswer := errors.AsType[*jsonrpc.Error](err); isAnswer && answer.Code == jsonrpc.CodeNoMethod {
-		return e.relayOnceShown(ctx, promised, method, p)
-	}
 	return result, err
 }
 

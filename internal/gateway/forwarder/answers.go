@@ -26,7 +26,7 @@ func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
 	if m.Incarnation != f.incarnation || m.Session != f.session {
 		return
 	}
-	if m.End != nil || !m.MayBeUndelivered {
+	if m.End != nil {
 		f.bookEnd = m.End
 	}
 	if m.Late {
@@ -119,7 +119,7 @@ func (f *Forwarder[T]) finishFrame(now time.Time, frame sentFrame[T], m *protoco
 		case isUndoable(r, outcome, m):
 			r.state = undoable
 			f.undoable = append(f.undoable, undoableRefusal[T]{r.ref(), *outcome, m.Unheld})
-		case m.MayBeUndelivered && len(outcome.Statement) > 0 && f.awaitedChains(frame.requests[i:][:1]) != 0:
+		case len(outcome.Statement) > 0 && f.awaitedChains(frame.requests[i:][:1]) != 0:
 			f.endOnceDelivered(r, outcome, m.Batches)
 		default:
 			f.end(r, outcome, m.Batches)

@@ -20,29 +20,23 @@ func TestAHeldReceiptLeavesOnlyOnTheWordOfItsLeader(t *testing.T) {
 			{ChainID: 1, End: protocol.Cursor{Block: 5, Next: next}}, {ChainID: 2, End: protocol.Cursor{Block: 8}},
 		}}
 	}
-	answer := func(h *harness, mayBeUndelivered bool) {
+	answer := func(h *harness) {
 		last := h.sent[len(h.sent)-1]
 		m := forwardertest.Answer(last.message.(*protocol.Submit))
-		m.Outcomes[0], m.MayBeUndelivered = receipt, mayBeUndelivered
+		m.Outcomes[0] = receipt
 		h.receive(last.peer, m)
 	}
 	for name, c := range map[string]struct {
 		events func(*harness)
 		want   string
 	}{
-		"both chains have their legs": {func(h *harness) { answer(h, true); h.receive("a", delivered(1, 9, 3)) }, "a receipt"},
-		"the word came first":         {func(h *harness) { h.receive("a", delivered(1, 9, 3)); answer(h, true) }, "a receipt"},
-		"one lacks its leg":           {func(h *harness) { answer(h, true); h.receive("a", delivered(1, 30, 2)) }, "nothing"},
-		"the deadline has passed":     {func(h *harness) { answer(h, true); h.receive("a", delivered(1, 31, 2)) }, "a receipt"},
-		"another epoch's word":        {func(h *harness) { answer(h, true); h.receive("a", delivered(2, 9, 3)) }, "nothing"},
-		"a leader of release 5":       {func(h *harness) { answer(h, false) }, "a receipt"},
-		"a successor of release 5": {func(h *harness) {
-			answer(h, true)
-			h.receive("b", forwardertest.LeaderHeartbeat(2))
-			answer(h, false)
-		}, "a receipt"},
+		"both chains have their legs": {func(h *harness) { answer(h); h.receive("a", delivered(1, 9, 3)) }, "a receipt"},
+		"the word came first":         {func(h *harness) { h.receive("a", delivered(1, 9, 3)); answer(h) }, "a receipt"},
+		"one lacks its leg":           {func(h *harness) { answer(h); h.receive("a", delivered(1, 30, 2)) }, "nothing"},
+		"the deadline has passed":     {func(h *harness) { answer(h); h.receive("a", delivered(1, 31, 2)) }, "a receipt"},
+		"another epoch's word":        {func(h *harness) { answer(h); h.receive("a", delivered(2, 9, 3)) }, "nothing"},
 		"an override": {func(h *harness) {
-			answer(h, true)
+			answer(h)
 			h.receive("b", &protocol.Heartbeat{Epoch: 2, Leading: true, Log: 2})
 			h.receive("b", delivered(2, 9, 3))
 		}, refusal.OutcomeUnknown.String()},
@@ -78,7 +72,6 @@ func TestHeldReceiptsLeaveAsEachOfTheirChainsGetsItsLegs(t *testing.T) {
 		h.submit(1, 0)
 		m := forwardertest.Answer(h.sent[len(h.sent)-1].message.(*protocol.Submit))
 		m.Outcomes[0] = protocol.Outcome{Statement: wire.AppendStatement(nil, &promise.Promise{Deadline: 30, Legs: legs})}
-		m.MayBeUndelivered = true
 		if h.receive("a", m); len(h.results) > 0 {
 			t.Fatalf("receipt %d has left at once", tag)
 		}

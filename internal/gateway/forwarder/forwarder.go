@@ -66,7 +66,7 @@ type Forwarder[T any] struct {
 	lastHeartbeatAt  time.Time
 	heartbeatCounter uint64
 	slots            []protocol.OpenSlot
-	// bookEnd is that of the last answer to a query, or nil if that came from a leader of release 5.
+	// bookEnd is that of the last answer to a query.
 	bookEnd *protocol.BookEnd
 	// log is the era in which the last leader's log began.
 	log protocol.Era

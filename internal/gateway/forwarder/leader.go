@@ -15,7 +15,7 @@ func (f *Forwarder[T]) Leader() (name string, epoch promise.Epoch) { return f.le
 // Slots returns each chain's open block, as the leader's last heartbeat described it, or nil if there is no leader.
 func (f *Forwarder[T]) Slots() []protocol.OpenSlot { return f.slots }
 
-// BookEnd returns how far the book had come at the last answer to a query, or nil if its leader has not said.
+// BookEnd returns how far the book had come at the last answer to a query, or nil before the first.
 func (f *Forwarder[T]) BookEnd() *protocol.BookEnd { return f.bookEnd }
 
 // SlotsAt returns when the heartbeat arrived that Slots comes from.

@@ -81,7 +81,6 @@ func TestThePromiseOfAWaitThatWasGivenUpIsIgnored(t *testing.T) {
 			return 0
 		}
 		answer := endOfWait(frame, 7, receipt)
-		answer.MayBeUndelivered = true
 		if isDeferred {
 			h.receive("a", endOfWait(frame, 7, protocol.Outcome{Deferred: true}))
 			answer.Late, answer.Outcomes = true, answer.Outcomes[1:]

@@ -14,7 +14,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
-	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -24,9 +23,6 @@ const (
 	openTimeout, silenceTimeout = time.Second, 200 * time.Millisecond
 	// failureMemory is for how long a sequencer that has failed is asked only after the others.
 	failureMemory = 10 * time.Second
-	// epochMemory is for how long a silent leader outranks those of older epochs. That is far longer than a look-up takes, but
-	// not for ever, because every sequencer's disk may have been rolled back.
-	epochMemory = 10 * time.Second
 )
 
 var (
@@ -45,11 +41,7 @@ type sources struct {
 	fetcher Fetcher
 
 	knownMu sync.Mutex
-	known   []source          // in a random order, so that the gateways spread over the followers
-	awaited *awaitedHeartbeat // nil while nobody waits
-	// epoch is that of the newest leader, which was last heard at ledAt.
-	epoch promise.Epoch
-	ledAt time.Time
+	known   []source // in a random order, so that the gateways spread over the followers
 }
 
 type source struct {
@@ -64,44 +56,7 @@ func (s *sources) Receive(now time.Time, from string, message any) {
 	if !isHeartbeat || m.NextSequence == 0 {
 		return
 	}
-	s.update(from, func(known *source) {
-		known.heardAt, known.isLeading = now, m.Leading
-		if m.Leading && (m.Epoch >= s.epoch || now.Sub(s.ledAt) > epochMemory) {
-			s.epoch, s.ledAt = m.Epoch, now
-		}
-		// A deposed leader goes on for a moment, and knows nothing of its successor's promises.
-		if awaited := s.awaited; m.Leading && m.Epoch == s.epoch && awaited != nil {
-			s.awaited, awaited.next = nil, m.NextSequence
-			close(awaited.arrived)
-		}
-	})
-}
-
-// An awaitedHeartbeat has the leader's next sequence number once arrived is closed.
-type awaitedHeartbeat struct {
-	arrived chan struct{}
-	next    promise.Sequence
-}
-
-// NextSequence returns a number above that of every receipt which has left the leader. Any number of heartbeats may have
-// been under way while a receipt took a quicker path, through another gateway. So it first calls askLeader, which must wait
-// for the answer to a query. If that does not tell the number, it takes the heartbeat that follows it on their connection.
-func (s *sources) NextSequence(
-	ctx context.Context, askLeader func(context.Context) (*protocol.BookEnd, error),
-) (promise.Sequence, error) {
-	if end, err := askLeader(ctx); err != nil {
-		return 0, err
-	} else if end != nil {
-		return end.NextSequence, nil
-	}
-	s.knownMu.Lock()
-	awaited := cmp.Or(s.awaited, &awaitedHeartbeat{arrived: make(chan struct{})})
-	s.awaited = awaited
-	s.knownMu.Unlock()
-	if await(ctx, awaited.arrived); ctx.Err() != nil {
-		return 0, errNoSource
-	}
-	return awaited.next, nil
+	s.update(from, func(known *source) { known.heardAt, known.isLeading = now, m.Leading })
 }
 
 func (s *sources) update(name string, change func(*source)) {

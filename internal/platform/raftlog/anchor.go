@@ -201,17 +201,3 @@ func (r *Replica) objector() string {
 	}
 	return ""
 }
-
-// Anchored returns the last entry of this log that some replica's anchor is known to have. The release before keeps no such
-// anchor. Once no replica runs it, most anchors have every entry that is committed.
-func (r *Replica) Anchored() (last EntryID) {
-	if own := r.durableEntry(); own.Index > r.installed { // A fetched checkpoint is durable before the anchor has it.
-		last = own
-	}
-	for i := range r.peers {
-		if p := &r.peers[i]; p.hasAnchor && p.durable.Index > max(last.Index, p.installed) && r.store.Holds(p.durable) {
-			last = p.durable
-		}
-	}
-	return last
-}

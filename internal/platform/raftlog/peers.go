@@ -30,8 +30,8 @@ type peer struct {
 	holdersDigest  uint64 // holdersDigest stands for the holders that the peer knows.
 	succeeds       uint64 // succeeds is the holder of its own name among those.
 
-	hasAnchor, vouchesForEnd bool           // hasAnchor is false in the release before. vouchesForEnd is as in protocol.Raft.
-	owed, knownCommit        protocol.Basis // owed and knownCommit are as in the peer's Trust.
+	vouchesForEnd     bool           // as in protocol.Raft.
+	owed, knownCommit protocol.Basis // owed and knownCommit are as in the peer's Trust.
 
 	*leadership.Link
 
@@ -71,7 +71,7 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 	}
 	p.suspect = p.suspect && envelope.Suspect
 	p.intact = p.intact && envelope.Intact
-	p.hasAnchor, p.vouchesForEnd, p.owed = envelope.Writes > 0, envelope.VouchesForEnd, envelope.Owed
+	p.vouchesForEnd, p.owed = envelope.VouchesForEnd, envelope.Owed
 	p.knownCommit = p.knownCommit.Max(envelope.KnownCommit)
 	r.noteLife(id, envelope)
 	p.isFit, p.canLead = envelope.CanLead, envelope.CanLead && !envelope.NonVoter && r.isVoter(id)

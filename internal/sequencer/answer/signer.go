@@ -55,7 +55,7 @@ func (t *signedTree) Statements() []byte { return t.source.Statements() }
 func (s *Signer) Answer(draft *Draft) (*protocol.Answer, *Repeats, error) {
 	decisions := draft.Decisions
 	answer := newAnswer(draft.Submit, len(decisions.List))
-	answer.Basis, answer.Unheld, answer.IsRevised = draft.Basis, draft.Unheld, draft.IsRevised
+	answer.Unheld, answer.IsRevised = draft.Unheld, draft.IsRevised
 	answer.End = draft.End
 	for _, origin := range decisions.Waited {
 		answer.Tickets = append(answer.Tickets, origin.Number)

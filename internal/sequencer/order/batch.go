@@ -16,9 +16,9 @@ type Batch struct {
 	Decisions *admission.Decisions
 	// Next is the book's next sequence number after the batch.
 	Next promise.Sequence
-	// Basis, Unheld and IsRevised are as in protocol.Answer.
-	Basis, Unheld protocol.Basis
-	IsRevised     bool
+	// Unheld and IsRevised are as in protocol.Answer.
+	Unheld    protocol.Basis
+	IsRevised bool
 
 	ProposedAt, CommittedAt, DecidedAt time.Time
 }
@@ -37,7 +37,6 @@ func (f *Filler) BatchOf(now time.Time, frame intake.Frame, decisions *admission
 		Frame:     frame,
 		Decisions: decisions,
 		Next:      f.book.NextSequence(),
-		Basis:     protocol.Basis(f.replica.Position().Applied),
 		IsRevised: f.book.IsPartlyDecided() || frame.EndsWaits(),
 		DecidedAt: now,
 	}

@@ -138,7 +138,7 @@ func (d *Decider) Decide(now time.Time) {
 func (d *Decider) confirmNext(now time.Time) {
 	source := d.keeper.held[0].windowSource
 	switch {
-	case d.proposer.isPlacingAnew() || !d.isAnchored(source):
+	case d.proposer.isPlacingAnew():
 	case source.at.Term < d.term:
 		if firstEntryCommitted := d.keeper.held[len(d.keeper.held)-1].at.Term == d.term; firstEntryCommitted {
 			d.resolveInherited(now)

@@ -10,7 +10,7 @@ import (
 )
 
 // Up to release 5, a sequencer's anchor was an anchor.File with its last promise. That file is one more witness, for the
-// promises from before the log had an anchor of its own. A node that may go back to release 5 writes it when it stops.
+// promises from before the log had an anchor of its own.
 
 // Remember gives the guard what the anchor of release 5 holds.
 func (w *Guard) Remember(p anchor.Point) {
@@ -31,26 +31,4 @@ func (w *Guard) excuseByOldAnchor(voter string, old *protocol.HighestSequence) {
 func (w *Guard) needsNoAnchors() bool {
 	status := w.settlement.Status()
 	return status != nil && max(status.Release, w.network.Genesis.FirstRelease()) < genesis.Release5
-}
-
-// ForOldAnchor returns what the anchor of release 5 should hold now, or the zero Point if it needs no change.
-func (w *Guard) ForOldAnchor() (p anchor.Point) {
-	// Until the replica has caught up, its book may be of a history that the others gave up.
-	if w.isUpgraded() || !w.replica.CaughtUp() || w.book.HasDiverged() {
-		return p
-	}
-	p.Height = uint64(w.book.NextSequence() - 1)
-	binary.BigEndian.PutUint64(p.Hash[:], w.book.Basis().Term)
-	binary.BigEndian.PutUint64(p.Hash[8:], w.book.Basis().Index)
-	return p
-}
-
-// lastKnown returns the answer to another sequencer. One of release 5 asks without its key, and learns of the log's anchor
-// in no other way.
-func (w *Guard) lastKnown(question *protocol.WantHighestSequence) protocol.HighestSequence {
-	last := w.oldAnchor
-	if trust := w.replica.Trust(); !w.isUpgraded() && *question == (protocol.WantHighestSequence{}) {
-		last.Basis = last.Basis.Max(trust.KnownCommit).Max(trust.Owed)
-	}
-	return last
 }

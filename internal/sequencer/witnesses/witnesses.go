@@ -207,7 +207,7 @@ func (w *Guard) SilentChains() (silent admission.ChainSet) {
 // Testify tells another sequencer this one's key, and what it knows beside the log's anchor.
 func (w *Guard) Testify(to string, question *protocol.WantHighestSequence) {
 	w.learnKey(to, question.VoucherKey)
-	answer := w.lastKnown(question)
+	answer := w.oldAnchor
 	answer.Ticket, answer.VoucherKey = question.Ticket, w.keys.Own.secret
 	w.sender.Send(to, &answer)
 }
@@ -269,9 +269,6 @@ func (w *Guard) hearChain(node string, answer *protocol.HighestSequence) {
 // noteAnswer passes an answer to the hearing, and reports whether it is one to this election's question.
 func (w *Guard) noteAnswer(node string, answer *protocol.HighestSequence) bool {
 	ticket, claim := answer.Ticket, answer.Basis
-	if ticket == 0 && !w.isUpgraded() && !w.replica.Trust().HasIntactMajority { // Release 5 echoes no ticket.
-		ticket = w.hearing.Ticket()
-	}
 	if w.isIgnored(answer.Sequence, answer.Basis) {
 		if _, isIssued := w.eras.IssuedEra(); !isIssued { // Only then is settlement's status known to be recent.
 			return false
