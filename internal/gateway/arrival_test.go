@@ -25,6 +25,16 @@ func TestAStopOutlastsTheLongestCallOfTheSlowestChain(t *testing.T) {
 	}
 }
 
+// Guarantees: G30.
+func TestAStopOutlastsARequestThatAwaitsARestartAndThenWaitsInTheBook(t *testing.T) {
+	for slotMs, longestCall := range map[int64]time.Duration{2000: 13 * time.Second, 4000: 21 * time.Second} {
+		rules := genesis.Default(time.Now())
+		if rules.SlotMs = slotMs; drainTimeout(rules) <= longestCall {
+			t.Errorf("with a slot of %d ms, a call may take %v, and is cut off after %v", slotMs, longestCall, drainTimeout(rules))
+		}
+	}
+}
+
 // A step is what a gateway hears from a sequencer, some time after the step before. A step with no message only lets time pass.
 type step struct {
 	after   time.Duration

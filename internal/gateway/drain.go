@@ -7,11 +7,13 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/gateway/ethrpc"
+	"github.com/keelhaul/keelhaul/internal/gateway/pipeline"
 )
 
-// drainTimeout bounds a shutdown. The longest call is eth_sendRawTransactionSync on the slowest chain.
+// drainTimeout bounds a shutdown. The longest call is eth_sendRawTransactionSync on the slowest chain, or a request that
+// awaits a chain's restart and then waits in the book.
 func drainTimeout(rules *genesis.Genesis) time.Duration {
-	longest := 8 * time.Second
+	longest := pipeline.LongestWait(rules)
 	for chain := range rules.Running {
 		longest = max(longest, ethrpc.InclusionTimeout(rules, chain))
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 )
@@ -117,4 +118,9 @@ func (h *restartHold) takeDue(now time.Time, limit int) (released []*Request) {
 		released = append(released, p)
 	}
 	return released
+}
+
+// LongestWait returns how long a request can wait in all, for a chain's restart and in the book.
+func LongestWait(rules *genesis.Genesis) time.Duration {
+	return maxHold + time.Duration(protocol.MaxWaitMs(rules))*time.Millisecond
 }
