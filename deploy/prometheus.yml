@@ -1,5 +1,5 @@
 # Write targets.json beside this file with: keelhaul targets --config DIR
-# For the certificates that keelhaul init --https made, start Prometheus with SSL_CERT_FILE=DIR/gateways.crt. Unlike a
+# For the certificates that keelhaul init made, start Prometheus with SSL_CERT_FILE=DIR/gateways.crt. Unlike a
 # ca_file, that leaves the authorities in /etc/ssl/certs trusted too.
 global:
   scrape_interval: 5s

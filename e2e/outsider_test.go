@@ -94,12 +94,8 @@ func TestAProductionNetworkIsClosedToStrangers(t *testing.T) {
 		check(t, hasStatus(web, "GET", "https://"+node.HTTP+"/status", http.StatusOK))
 		check(t, hasStatus(web, "POST", node.URL()+"/fault", http.StatusNotFound))
 		check(t, hasStatus(web, "GET", node.URL()+"/debug/pprof/", http.StatusNotFound))
-		plain := http.StatusNotFound
-		if node.Role == config.Gateway { // Only a gateway serves no plain HTTP.
-			plain = http.StatusBadRequest
-		}
-		check(t, hasStatus(web, "POST", "http://"+node.HTTP+"/fault", plain))
-		check(t, hasStatus(web, "GET", "http://"+node.HTTP+"/debug/pprof/", plain))
+		check(t, hasStatus(web, "POST", "http://"+node.HTTP+"/fault", http.StatusBadRequest))
+		check(t, hasStatus(web, "GET", "http://"+node.HTTP+"/debug/pprof/", http.StatusBadRequest))
 		if node.Peer != "" {
 			testPeerPort(t, node, foreign)
 		}

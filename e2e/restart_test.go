@@ -47,13 +47,14 @@ func TestNoSingleDeadNodeKeepsANetworkFromStarting(t *testing.T) {
 		n.StartWithout(dead...)
 		serves()
 	}
-	check(t, expect(strings.HasPrefix(n.Run("admin waive quay"), "Nothing has changed"), "a needless waiver is called a change"))
+	fails(t, "add --accept-fork", n.Args("admin waive quay")...)
+	check(t, expect(strings.HasPrefix(n.Run("admin waive quay --accept-fork"), "Nothing has changed"), "a needless waiver is called a change"))
 
 	n.Kill("sequencer-2")
 	check(t, os.RemoveAll(devnet.DataDir(dir, "sequencer-2")))
 	n.StartWithout(dead...)
 	const waits = "waits for sequencer-3, because no anchor shows that sequencer-2 forgot nothing"
-	fails(t, "a waiver changes nothing", n.Args("admin waive sequencer-3")...)
+	fails(t, "a waiver changes nothing", n.Args("admin waive sequencer-3 --accept-fork")...)
 	fails(t, waits, n.Args("status")...)
 	fails(t, "keelhaul admin replace sequencer-3", n.Args("status")...)
 

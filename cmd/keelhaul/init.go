@@ -38,8 +38,9 @@ type initCmd struct {
 	EVM        []string          `placeholder:"NAME" help:"The chains that run contracts, on go-ethereum."`
 	Workload   string            `type:"path" placeholder:"F" help:"Give the network the chains and rules of this workload file, a load test's limits on clients and ether for every address, for keelhaul bench --config. Never use this in production."`
 	Rate       *float64          `placeholder:"N" help:"Size the blocks, the escrow and the logs for N requests a second. With --workload, scale that as keelhaul bench --rate N does."`
-	HTTPS      bool              `help:"Make all nodes serve TLS, with generated certificates that you can replace later."`
-	Testing    bool              `help:"Let anyone who can reach a node inject faults into it, give every address 1,000 ether, and use a load test's limits on clients. Never use this in production."`
+	HTTPS      bool              `xor:"tls" help:"Make all nodes serve TLS, with generated certificates that you can replace later. That is the default unless all hosts are loopback ones, or the network is for tests."`
+	PlainHTTP  bool              `xor:"tls" name:"plain-http" help:"Serve plain HTTP, as behind a proxy that adds TLS. Whoever is on the way can read API keys and transactions, and forge answers."`
+	Testing    bool              `help:"Let nodes take faults over HTTP, give every address 1,000 ether, and use a load test's limits on clients. Never use this in production."`
 }
 
 func (c *initCmd) Run(context.Context) error {
@@ -86,10 +87,15 @@ func (c *initCmd) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.HTTPS = c.HTTPS || (!c.PlainHTTP && !c.isForTests() && slices.ContainsFunc(nodes, config.Node.IsExposed))
 	for i := range nodes {
 		nodes[i].HTTPS = c.HTTPS
 	}
-	if _, err := config.Create(c.Dir, g, config.Topology{Tuning: tuning, Nodes: nodes, Zones: c.Zone}); err != nil {
+	topology := config.Topology{Tuning: tuning, Nodes: nodes, Zones: c.Zone}
+	if c.Testing {
+		topology.GuardFaults()
+	}
+	if _, err := config.Create(c.Dir, g, topology); err != nil {
 		return err
 	}
 	fmt.Printf("Wrote %s. Change the rules in %s now, if at all: they are fixed once a node has run.\n", c.Dir,
@@ -139,6 +145,7 @@ func (c *initCmd) size(g *genesis.Genesis, tuning *config.Tuning) error {
 		tuning.Limits = config.LoadTestLimits()
 		rate.SizeLoadTest(tuning)
 	} else {
+		tuning.OracleDiskPercent = config.UsualOracleDiskPercent
 		rate.SizeTuning(tuning)
 	}
 	return nil
@@ -194,7 +201,7 @@ func (c *chainChoice) UnmarshalText(text []byte) (err error) {
 func (c *initCmd) adviceOnOpening() string {
 	switch {
 	case c.Testing:
-		return "Anyone who reaches a node can inject faults, for good. Never open this network to the public.\n"
+		return "Anyone can get ether, and nodes take faults, for good. Never open this network to the public.\n"
 	case c.Workload != "":
 		return "Anyone can get ether, and the limits on clients suit load tests. Never open this network to the public.\n"
 	case len(c.Alloc) == 0:

@@ -64,7 +64,9 @@ func TestARateSetsEverySizeThatItNeeds(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	want := config.DefaultTuning()
+	public := config.DefaultTuning()
+	public.OracleDiskPercent = config.UsualOracleDiskPercent
+	want := public
 	want.LogMiB, want.RetainMiB, want.ChainLegsPerSecond, want.ChainMiBPerSecond = 2880, 19200, 300_000, 300
 	if sized.Tuning != want {
 		t.Errorf("the tuning is %+v", sized.Tuning)
@@ -73,7 +75,7 @@ func TestARateSetsEverySizeThatItNeeds(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	want.MaxAccounts = 6 * 30_000_000
+	want.MaxAccounts, want.OracleDiskPercent = 6*30_000_000, 0
 	if want.Limits = surge.Tuning.Limits; surge.Tuning != want || want.Limits.ConnectionRate != 30_000 {
 		t.Errorf("the tuning of surge.json is %+v", surge.Tuning)
 	}
@@ -84,7 +86,7 @@ func TestARateSetsEverySizeThatItNeeds(t *testing.T) {
 		}
 	}
 	small, err := create(new(100.0), "")
-	if err != nil || small.Tuning != config.DefaultTuning() || small.Genesis.Chains[0].GasLimit != genesis.DefaultGasLimit {
+	if err != nil || small.Tuning != public || small.Genesis.Chains[0].GasLimit != genesis.DefaultGasLimit {
 		t.Errorf("a low rate changed the defaults, or gave the error %v", err)
 	}
 	for _, rate := range []float64{0, -1, 2e6, math.NaN()} {

@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/waiver"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
 	"github.com/keelhaul/keelhaul/internal/settlement"
@@ -48,18 +49,23 @@ type nodeCmd struct {
 	Data   string `required:"" type:"path" placeholder:"DIR" help:"The directory in which the node keeps its state. It is created if it is missing."`
 	Engine string `and:"engine" placeholder:"URL" help:"For an EVM chain, the Engine API of its engine, which keelhaul engine runs on the same host."`
 	JWT    string `and:"engine" type:"path" placeholder:"FILE" help:"For an EVM chain, the file jwt.hex in the directory of its engine."`
+	Listen string `env:"KEELHAUL_LISTEN" placeholder:"HOST" help:"Listen on this address of the machine, or with 0.0.0.0 on all, in place of the node's host in network.toml, as behind NAT. A loopback host stays."`
 	anchorsFlag
 	archiveFlag
-	Waive []string `placeholder:"NODE" help:"For a settlement member: hold the first election after this start without these nodes. If a member's disk was rolled back, this can fork the record."`
+	Waive []string `placeholder:"NODE" help:"For a settlement member: hold the first election after this start without these nodes. If a member's disk was rolled back, this can fork the record. It counts again only after a start without it."`
 }
 
-// waive gives a member the witnesses that it is to do without.
+// waive gives a member the witnesses that it is to do without, unless it was given those at its last start too. That is noted
+// beside its anchor, where no restored disk can undo it.
 func waive(n *node.Node, witnesses []string) error {
-	if len(witnesses) > 0 && n.Role != config.Settlement {
-		return errors.New("--waive is only for a settlement member")
+	note := anchor.Path(n.AnchorDir, n.Net.Genesis.Hash(), n.Name) + ".waived"
+	isNew, err := waiver.Spend(disk.OS, note, witnesses)
+	if isNew {
+		n.Waived = witnesses
+	} else if err == nil && len(witnesses) > 0 {
+		n.Logger.Warn("--waive has been used at an earlier start, and is ignored; to waive again, first start once without it")
 	}
-	n.Waived = witnesses
-	return nil
+	return err
 }
 
 // archiveFlag is the flag that makes an oracle, or a node of an EVM chain, keep its history.
@@ -94,12 +100,20 @@ func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
 	if err := checkNoRecoveryIsPending(filepath.Dir(c.configDir())); err != nil {
 		return err
 	}
-	n, err := node.Open(c.configDir(), c.Name, c.Data, config.Role(command.Command()))
+	if c.Listen != "" && notAHost(c.Listen) {
+		return errors.New("give --listen or KEELHAUL_LISTEN as a name or an IP address without a port")
+	}
+	network, err := config.Load(c.configDir())
 	if err != nil {
 		return err
 	}
-	if err := waive(n, c.Waive); err != nil {
+	network.ListenHost = c.Listen
+	n, err := node.OpenIn(network, c.Name, c.Data, config.Role(command.Command()))
+	if err != nil {
 		return err
+	}
+	if len(c.Waive) > 0 && n.Role != config.Settlement {
+		return errors.New("--waive is only for a settlement member")
 	}
 	if c.Archive && c.Engine != "" {
 		err = store.KeepForGood(n.DataDir)
@@ -121,6 +135,9 @@ func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
 	}
 	if n.Role == config.Settlement {
 		if err := anchor.Claim(disk.OS, n.AnchorDir, n.Net.Genesis); err != nil {
+			return err
+		}
+		if err := waive(n, c.Waive); err != nil {
 			return err
 		}
 	}

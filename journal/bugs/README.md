@@ -1310,6 +1310,11 @@ The command removes the last three from a bug that is no longer open.
 | 4630 | [With a large ledger, an empty oracle never catches up](4630-a-large-ledger-keeps-an-empty-oracle-out.md) | fixed |
 | 4631 | [Every member and oracle writes the whole ledger every 15 s](4631-a-large-ledger-is-written-every-15-s.md) | fixed |
 | 4670 | [A block is not mended if many sectors of one log record each survive on only one disk](4670-many-sectors-that-each-survive-once.md) | open |
+| 4730 | [Nodes listen on every interface](4730-nodes-listen-on-every-interface.md) | fixed |
+| 4731 | [Public traffic is plain HTTP by default](4731-public-traffic-is-plain-by-default.md) | fixed |
+| 4732 | [Anyone who reaches a test network can kill its nodes](4732-anyone-can-kill-a-test-networks-nodes.md) | fixed |
+| 4733 | [A waiver needs no confirmation, and one that is left in a unit counts at every start](4733-a-waiver-needs-no-confirmation.md) | fixed |
+| 4734 | [By default, late claims lapse within minutes at full load](4734-late-claims-lapse-in-minutes.md) | fixed |
 | 4900 | [A gateway's stop could cut off the longest call](4900-a-stop-cuts-off-the-longest-call.md) | fixed |
 
 <!-- end of generated -->

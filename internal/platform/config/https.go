@@ -43,12 +43,17 @@ func IssueFirstHTTPS(dir string, node Node) (isIssued bool, err error) {
 				return err
 			}
 		}
-		files := map[string][]byte{TrustFile: n.trustedCertificatesExcept(node.Name)}
-		issueHTTPS(files, Topology{Nodes: []Node{node}})
 		isIssued = true
-		return replaceFiles(dir, files)
+		return n.issueOwnHTTPS(node)
 	})
 	return isIssued, err
+}
+
+// issueOwnHTTPS writes a node's key and certificate for HTTPS, and adds that to the TrustFile.
+func (n *Network) issueOwnHTTPS(node Node) error {
+	files := map[string][]byte{TrustFile: n.trustedCertificatesExcept(node.Name)}
+	issueHTTPS(files, Topology{Nodes: []Node{node}})
+	return replaceFiles(n.Dir, files)
 }
 
 // certifyHost adds to files a self-signed certificate for the gateway's host, and appends it to the TrustFile there.

@@ -26,12 +26,17 @@ func MoveNodeToZone(dir, name, host, zone string, httpPort, peerPort uint16) (mo
 		moved = n.Nodes[i]
 		moved.HTTP = relocate(moved.HTTP, host, httpPort)
 		moved.Peer = relocate(moved.Peer, host, peerPort)
+		wasPlain := !moved.HTTPS
+		moved = n.guard(moved)
 		nodes := slices.Replace(slices.Clone(n.Nodes), i, i+1, moved)
 		if err := cmp.Or(n.checkAddressesFree(moved), n.checkEnginePortsFree(moved), n.setZone(host, zone), n.changeNodes(nodes)); err != nil {
 			return err
 		}
 		if !moved.HTTPS {
 			return nil
+		}
+		if wasPlain && n.LacksHTTPSCertificate(name) {
+			return n.issueOwnHTTPS(moved)
 		}
 		return n.reissueHTTPS(moved)
 	})

@@ -46,7 +46,7 @@ type NewNode struct {
 }
 
 // AddNode adds a node to the configuration directory dir, and issues its certificate. A sequencer also gets a signing
-// key, and a gateway serves TLS if the first gateway does. The entry only says where to find the node: it gives a
+// key, and a node serves TLS if the first of its role does, or guard says so. The entry only says where to find the node: it gives a
 // replica no vote.
 func AddNode(dir string, wanted NewNode) (added Node, err error) {
 	err = EditTopology(dir, func(n *Network) error {
@@ -105,6 +105,7 @@ func (n *Network) entryFor(wanted NewNode) (entry Node, err error) {
 	if err == nil && entry.Role.HasPeerPort() {
 		entry.Peer, err = n.freeAddress(wanted.Host, wanted.PeerPort, PeerPortOffset)
 	}
+	entry = n.guard(entry)
 	if wanted.Adjust != nil {
 		wanted.Adjust(&entry)
 	}

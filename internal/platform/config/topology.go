@@ -40,9 +40,8 @@ type Node struct {
 	HTTP string `toml:"http"`
 	// Peer is the host:port that other nodes dial. Gateways and oracles have none.
 	Peer string `toml:"peer,omitempty"`
-	// HTTPS makes the node serve its clients over TLS, with keys/NAME.https.crt and keys/NAME.https.key. A gateway then
-	// serves no plain HTTP. It is off by default because clients must trust the certificate. Turn it on for a public
-	// node that has no TLS proxy in front of it.
+	// HTTPS makes the node serve its clients over TLS, with keys/NAME.https.crt and keys/NAME.https.key. The commands
+	// set it for a network that other machines can reach, unless the operator chooses plain HTTP.
 	HTTPS bool `toml:"https,omitempty"`
 }
 
@@ -85,7 +84,9 @@ type Tuning struct {
 	// is beyond either bound, but never what a claim needs.
 	RetainMiB int64         `toml:"retain_mib"`
 	RetainFor time.Duration `toml:"retain_for"`
-	// ArchiveMiB and ArchiveFor take the place of those two for an archive oracle, and so bound its memory too. 0 is no bound.
+	// OracleDiskPercent lets an oracle keep more than RetainMiB, for late claims, until its file system is that full. 0 does not.
+	OracleDiskPercent uint8 `toml:"oracle_disk_percent,omitzero"`
+	// ArchiveMiB and ArchiveFor take the place of those for an archive oracle, and so bound its memory too. 0 is no bound.
 	ArchiveMiB int64         `toml:"archive_mib,omitzero"`
 	ArchiveFor time.Duration `toml:"archive_for,omitzero"`
 	// OldLogs is how many logs from before overrides a sequencer keeps. 0 stands for defaultOldLogs.
@@ -109,6 +110,9 @@ type Tuning struct {
 
 // IndexBytes returns how much a chain's index of pruned transactions may take.
 func (t *Tuning) IndexBytes() int64 { return cmp.Or(t.IndexMiB<<20, t.RetainMiB<<20/8) }
+
+// UsualOracleDiskPercent is the OracleDiskPercent of a new public network. The rest is for the other nodes on that disk.
+const UsualOracleDiskPercent, maxOracleDiskPercent = 75, 95
 
 // defaultOldLogs allows for an incident that takes several overrides. Each log takes LogMiB and a checkpoint.
 const defaultOldLogs = 4
@@ -148,6 +152,8 @@ type Topology struct {
 	// which the disks of an earlier one cannot join. A later recovery's sequence numbers start above it. Never change
 	// it by hand.
 	SettlementGroup uint64 `toml:"settlement_group,omitzero"`
+	// FaultKey, if it is set, must be shown by each request to a test network's /fault.
+	FaultKey string `toml:"fault_key,omitempty"`
 	// Founders has the result of FoundersOf for each role whose replicas have changed. Never change it by hand.
 	Founders map[Role][]string `toml:"founders,omitempty"`
 	// Zones has the zone of every host, or is empty. Commands keep the nodes so that any one zone may be lost.
@@ -269,6 +275,8 @@ func (t *Tuning) validate() error {
 		return fmt.Errorf("set tuning.archive_mib to between retain_mib and %d, or remove it", int64(maxMiB))
 	case t.ArchiveFor != 0 && t.ArchiveFor < t.RetainFor:
 		return errors.New("set tuning.archive_for to at least retain_for, or remove it")
+	case t.OracleDiskPercent > maxOracleDiskPercent:
+		return fmt.Errorf("set tuning.oracle_disk_percent to at most %d, or remove it", maxOracleDiskPercent)
 	case t.OldLogs < 0:
 		return errors.New("set tuning.old_logs above zero, or remove it")
 	case t.IndexMiB < 0 || t.IndexMiB > maxMiB:

@@ -104,6 +104,20 @@ func (n *Node) refusingMisdirected(next http.Handler) http.Handler {
 	})
 }
 
+// refusingPlain refuses plain HTTP at a node with HTTPS, whose port takes both unless it is a gateway's.
+func (n *Node) refusingPlain(next http.Handler) http.Handler {
+	if !n.HTTPS || n.Role == config.Gateway || n.Net.MayHaveOlderHosts() {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if ratelimit.IsPlain(r) {
+			http.Error(w, "this node serves only "+n.URL(), http.StatusBadRequest)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
 // httpLog drops the line that net/http logs for each failed TLS handshake, with which any client could fill the disk.
 type httpLog struct{ slog.Handler }
 

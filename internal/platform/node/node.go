@@ -11,7 +11,7 @@
 //
 // node.go opens a node, and loop.go runs it; start with those two. public.go bounds the work that clients cause on the
 // loop. http.go and metrics.go serve operators, and testing.go serves fault injection and profiles on test networks.
-// log.go is the log's queue. runtime.go and signatures.go apply settings that hold for the whole process.
+// listen.go binds the ports, and log.go is the log's queue. runtime.go and signatures.go apply settings that hold for the whole process.
 package node
 
 import (
@@ -24,7 +24,6 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -138,7 +137,7 @@ func OpenIn(network *config.Network, name, dataDir string, role config.Role) (_ 
 	}
 	n.mayLackChains.Store(role == config.Gateway)
 	n.server = &http.Server{
-		Handler:  n.refusingMisdirected(n.Mux),
+		Handler:  n.refusingPlain(n.refusingMisdirected(n.Mux)),
 		ErrorLog: slog.NewLogLogger(httpLog{n.Logger.Handler()}, slog.LevelError),
 	}
 	defer func() {
@@ -168,33 +167,17 @@ func (n *Node) claimPorts() (err error) {
 	if err != nil {
 		return err
 	}
-	n.public, err = listen(n.HTTP)
+	n.public, err = n.listen(n.HTTP)
 	if err != nil || n.Role == config.Oracle {
 		return err
 	}
 	if n.Role.HasPeerPort() {
-		if n.peer, err = listen(n.Peer); err != nil {
+		if n.peer, err = n.listen(n.Peer); err != nil {
 			return err
 		}
 	}
 	n.Transport, err = transport.New(n.Net, n.Name, n.Logger)
 	return err
-}
-
-// listen binds the port of an address. It binds a loopback address as given, and any other address on all interfaces,
-// because the name by which others reach a machine need not be one of the machine's own addresses.
-func listen(address string) (net.Listener, error) {
-	host, port, _ := net.SplitHostPort(address)
-	isLoopback := host == "localhost" || net.ParseIP(host).IsLoopback()
-	if !isLoopback {
-		host = ""
-	}
-	listener, err := net.Listen("tcp", net.JoinHostPort(host, port))
-	if errors.Is(err, syscall.EADDRINUSE) {
-		return nil, fmt.Errorf("port %s is in use; stop what holds it, or change this node's address in %s",
-			port, config.TopologyFile)
-	}
-	return listener, err
 }
 
 // claimDataDir locks the data directory against a second process, and checks its manifest.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/subtle"
 	"encoding/json"
 	"log/slog"
 	"net"
@@ -115,6 +116,11 @@ func (s *stallFault) isActive() bool {
 }
 
 func (n *Node) injectFault(w http.ResponseWriter, r *http.Request) {
+	shown := r.URL.Query().Get(config.FaultKeyParameter)
+	if key := n.Net.FaultKey; key != "" && subtle.ConstantTimeCompare([]byte(shown), []byte(key)) == 0 {
+		http.Error(w, "add ?"+config.FaultKeyParameter+"= with that setting of "+config.TopologyFile, http.StatusForbidden)
+		return
+	}
 	var fault Fault
 	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, 64<<10))
 	decoder.DisallowUnknownFields()

@@ -230,6 +230,8 @@ type conn struct {
 	chain config.Node
 	// unread holds the byte that showed whether the client speaks TLS, until Read has returned it.
 	unread []byte
+	// isPlain is set if negotiate has found no TLS.
+	isPlain bool
 	// messages measures the connection against quietRate.
 	messages bucket
 	// calls measures the connection against its own rate.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"slices"
 	"time"
 
@@ -50,6 +51,7 @@ func (c *conn) negotiate(public *tls.Config) (net.Conn, error) {
 	}
 	c.unread = first
 	if first[0] != tlsHandshakeRecord {
+		c.isPlain = true
 		return c, nil
 	}
 	port := c.guard.nodes
@@ -122,4 +124,10 @@ func guarded(accepted net.Conn) *conn {
 		return c.conn
 	}
 	return accepted.(*conn)
+}
+
+// IsPlain reports whether a request has come without TLS to a port that accepts nodes.
+func IsPlain(r *http.Request) bool {
+	c, isGuarded := r.Context().Value(connKey{}).(*conn)
+	return isGuarded && c.isPlain
 }

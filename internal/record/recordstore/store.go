@@ -185,6 +185,9 @@ func (s *Store) keepRecent(b *record.Block, encodedVerdicts []byte) {
 	s.newestVerdicts = encodedVerdicts
 }
 
+// Size returns how many bytes the blocks take on the disk.
+func (s *Store) Size() int64 { return s.log.Size() }
+
 // Sync makes every block durable.
 func (s *Store) Sync() error { return s.log.Sync() }
 

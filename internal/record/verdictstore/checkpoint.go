@@ -46,6 +46,8 @@ type checkpointer struct {
 	roots  *rootFiles
 
 	maxBytes int64
+	// spare is nil unless the store may keep more than maxBytes.
+	spare *spareSpace
 	// maxAge is counted in blocks, which come no faster than the genesis says. Their times rest on one leader's clock.
 	maxAge uint64
 	// firstAt is the height of the first checkpoint. It differs from node to node, so that the nodes do not all write
@@ -75,6 +77,9 @@ func openCheckpointer(network *config.Network, name, dir string, blocks *records
 	files, err := openCheckpointFiles(dir, disk.Options{SegmentBytes: segmentBytes(network.Tuning)})
 	c := &checkpointer{files: files, blocks: blocks, roots: &rootFiles{disk.OS, filepath.Join(dir, rootsDir), isArchive}}
 	c.maxBytes, c.maxAge = retentionOf(network, isArchive)
+	if self, _ := network.Node(name); self.Role == config.Oracle && !isArchive && network.Tuning.OracleDiskPercent > 0 {
+		c.spare = &spareSpace{network.Tuning.OracleDiskPercent, func() (uint64, uint64, error) { return disk.Space(dir) }}
+	}
 	names := append(network.Names(config.Settlement), network.Names(config.Oracle)...)
 	if i := slices.Index(names, name); i >= 0 {
 		c.firstAt = uint64(i * checkpointEvery / len(names))
@@ -130,11 +135,19 @@ func (c *checkpointer) takeIfDue(state *rules.State, b *record.Block) error {
 			err = c.save(savedAt, parts...)
 		}
 		if err == nil {
-			err = c.blocks.Prune(keep, c.maxBytes, c.maxAge)
+			err = c.blocks.Prune(keep, c.allowedBytes(), c.maxAge)
 		}
 		result <- err
 	}()
 	return nil
+}
+
+// allowedBytes returns how much the blocks may take now.
+func (c *checkpointer) allowedBytes() int64 {
+	if c.spare == nil {
+		return c.maxBytes
+	}
+	return max(c.maxBytes, c.spare.allows(c.blocks.Size()))
 }
 
 // awaitSave waits for what takeIfDue has started, if anything, and returns its error.
@@ -167,7 +180,7 @@ func (c *checkpointer) save(height uint64, checkpoint ...[]byte) error {
 // shrink frees the space of the blocks that RetainMiB does not allow and the saved checkpoint does not need. It is for
 // a start with a lowered limit on a full disk, where takeIfDue would need space before it could free any.
 func (c *checkpointer) shrink(state *rules.State) error {
-	return c.blocks.Shrink(state.OldestNeededAt(c.savedAt), c.maxBytes)
+	return c.blocks.Shrink(state.OldestNeededAt(c.savedAt), c.allowedBytes())
 }
 
 // saveCheckpoint writes a checkpoint, after it has made the blocks behind that checkpoint durable.

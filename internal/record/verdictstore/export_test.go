@@ -49,3 +49,10 @@ func ReadCheckpoint(ctx context.Context, source Source, timeout time.Duration) (
 	})
 	return checkpoint, err
 }
+
+// PretendSpace makes an oracle's store, if it uses spare space, find that many GiB free on a disk of 400.
+func (s *Store) PretendSpace(freeGiB *uint64) {
+	if spare := s.checkpoints.spare; spare != nil {
+		spare.measure = func() (uint64, uint64, error) { return *freeGiB << 30, 400 << 30, nil }
+	}
+}

@@ -75,5 +75,9 @@ func (s *Store) Prunes() bool {
 
 // Retention describes the store's settings for pruning.
 func (s *Store) Retention() string {
-	return fmt.Sprintf("%d blocks, %d bytes", s.checkpoints.maxAge, s.checkpoints.maxBytes)
+	bounds := fmt.Sprintf("%d blocks, %d bytes", s.checkpoints.maxAge, s.checkpoints.maxBytes)
+	if spare := s.checkpoints.spare; spare != nil {
+		return fmt.Sprintf("%s or %d%% of the disk", bounds, spare.percent)
+	}
+	return bounds
 }

@@ -39,7 +39,7 @@ func (s *runner) killRemote(ctx, loadCtx context.Context, f workload.Fault) erro
 		return errors.New("no sequencer has led")
 	}
 	killedAt := time.Now()
-	if err := nodes[i].Kill(ctx); err != nil {
+	if err := nodes[i].Kill(ctx, s.Config); err != nil {
 		return err
 	}
 	comesBack := f.For != nil

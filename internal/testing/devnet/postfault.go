@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/url"
 	"reflect"
 	"slices"
 	"sync"
@@ -122,7 +123,7 @@ func (n *Network) postFault(ctx context.Context, m *member) error {
 	if reflect.DeepEqual(want, m.posted.Fault) || !isAwake || m.Role == Engine {
 		return nil
 	}
-	err := httpJSON(ctx, m.URL+"/fault", want, nil)
+	err := httpJSON(ctx, m.faultURL(n.Config), want, nil)
 	if err == nil {
 		m.posted.Fault = want
 	} else if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF) {
@@ -132,6 +133,13 @@ func (n *Network) postFault(ctx context.Context, m *member) error {
 }
 
 // Kill has the node, which may be on another host, send itself SIGKILL.
-func (n Node) Kill(ctx context.Context) error {
-	return httpJSON(ctx, n.URL+"/fault", node.Fault{Kill: true}, nil)
+func (n Node) Kill(ctx context.Context, network *config.Network) error {
+	return httpJSON(ctx, n.faultURL(network), node.Fault{Kill: true}, nil)
+}
+
+func (n Node) faultURL(network *config.Network) string {
+	if network.FaultKey == "" {
+		return n.URL + "/fault"
+	}
+	return n.URL + "/fault?" + url.Values{config.FaultKeyParameter: {network.FaultKey}}.Encode()
 }

@@ -6,6 +6,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 func TestAFaultThatMeetsADyingNodeIsPostedLater(t *testing.T) {
@@ -19,7 +21,7 @@ func TestAFaultThatMeetsADyingNodeIsPostedLater(t *testing.T) {
 		defer dying.Close()
 		m := &member{Node: Node{URL: dying.URL}, faults: []*Fault{{Do: stall}}}
 		m.process, _ = inspect(os.Getpid())
-		n := new(Network)
+		n := &Network{Config: new(config.Network)}
 		n.setMembers([]*member{m})
 		if err := n.postFault(t.Context(), m); err != nil || m.posted.Stall {
 			t.Errorf("after a connection that was %s, the fault counts as posted: %v; error: %v", name, m.posted.Stall, err)

@@ -75,7 +75,7 @@ var stillWaits = regexp.MustCompile(" has the waiver|a waiver changes nothing")
 // nodes. So only the other witnesses can stop them.
 func (w *world) electWithout(absent, replicas nodes, patience time.Duration) bool {
 	const renewal = 4 * time.Second
-	arguments := []string{"admin", "waive", "--config", w.Dir}
+	arguments := []string{"admin", "waive", "--accept-fork", "--config", w.Dir}
 	for _, n := range absent {
 		arguments = append(arguments, n.Name)
 	}
