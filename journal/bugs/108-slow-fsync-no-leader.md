@@ -3,8 +3,7 @@
 - **State:** partly fixed
 - **Found by:** an independent tester
 - **Kind:** slow or stopped
-- **Known issue:** A failover that needs a sequencer whose fsyncs take over 70 ms leaves a gap of four to eight fsyncs,
-  or up to twelve with a false frame (G18).
+- **Known issue:** A failover that needs a sequencer whose fsyncs take over 70 ms leaves a gap of four to eight fsyncs (G18).
 - **How it showed:** With fsyncs of 150 ms there was no leader for 32 s after the leader's death. With 20 ms the gap was
   0.75 s.
 - **Cause:** A candidate campaigned again before a vote could reach its disk, and each new term cost three more fsyncs.
@@ -26,9 +25,7 @@
   and 200. `TestAFailoverThatNeedsAVerySlowDiskLeavesAShortGap` is expected to fail.
 - **What remains:** A failover that needs a sequencer whose fsyncs take over about 70 ms leaves a gap of four to eight
   such fsyncs, which can be more than the 500 ms of G18.
-- **Later:** Since the one rule for sealing, a false frame during such a failover adds two commits, and so up to four writes. The
-  test used to allow one more write whenever chance made a frame false. With that frame forced, 28 failovers took up to 10.9 writes,
-  before the receipt moved to the commit and after it, and without it up to 5.9. `TestAFalseFrameAddsAtMostTwoCommitsToSuchAFailover`
-  now forces it, and counts over eight writes as an expected failure.
+- **Later:** A false frame during such a failover made it take up to 10.9 writes. Since the fix of [bug 4507](4507-a-false-frame-after-a-sudden-delay.md)
+  it is within eight, which `TestSuchAFailoverTakesEightWritesAlsoWithAFalseFrame` checks.
 - **Also reported as 1528:** With quick disks, a silent leader left gaps of up to 231 ms, and a death in a surge 434 ms.
   Both are within G18.

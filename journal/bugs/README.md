@@ -1285,7 +1285,7 @@ The command removes the last three from a bug that is no longer open.
 | 4503 | [Each successor paid another surety's worth of a forged advance](4503-each-successor-pays-an-advance-again.md) | fixed |
 | 4504 | [A successor took a late claim only from an archive that ended with the inherited record](4504-a-late-claim-needs-an-archive-of-the-right-length.md) | partly fixed |
 | 4506 | [A follower that fell silent before an outage tripled the receipts that broke](4506-a-silent-courier-breaks-more-promises.md) | fixed |
-| 4507 | [A false frame, just as the sequencers' links turn slow, holds receipts up for over 3 s](4507-a-false-frame-after-a-sudden-delay.md) | open |
+| 4507 | [A false frame, just as the sequencers' links turn slow, holds receipts up for over 3 s](4507-a-false-frame-after-a-sudden-delay.md) | fixed |
 | 4508 | [A test of the leader's checker could hang](4508-a-test-of-the-checker-could-hang.md) | fixed |
 | 4509 | [The older models of overload hear a heartbeat every millisecond](4509-the-models-of-overload-beat-too-often.md) | open |
 | 4510 | [A trie node that the commit missed was not taken for damage](4510-a-missing-trie-node-was-not-damage.md) | fixed |
@@ -1293,7 +1293,7 @@ The command removes the last three from a bug that is no longer open.
 | 4530 | [After a quiet time, a step of load far from the leader is refused in part](4530-a-step-of-load-far-from-the-leader-is-shed.md) | open |
 | 4550 | [Couriers are blamed for a slow chain, and for the leader's full link](4550-couriers-are-blamed-for-a-slow-chain.md) | fixed |
 | 4551 | [A leader that is slow most of the time keeps the lead](4551-a-leader-that-is-often-slow-keeps-the-lead.md) | fixed |
-| 4552 | [Two tests of the simulation rest on a rare draw](4552-two-tests-rest-on-a-rare-draw.md) | open |
+| 4552 | [Two tests of the simulation rest on a rare draw](4552-two-tests-rest-on-a-rare-draw.md) | fixed |
 | 4553 | [A follower's catch-up fills the leader's link](4553-a-catch-up-fills-the-leaders-link.md) | partly fixed |
 | 4590 | [After a flood, the load generator keeps getting `nonce_too_low`](4590-generator-loses-track-of-nonces.md) | fixed |
 | 4591 | [A renewed bundle loses the mark of a whole bundle](4591-renewed-bundle-loses-its-mark.md) | fixed |

@@ -19,6 +19,9 @@ In seed 660 a new leader and its follower lost their disks 17 ms after their ele
 entry otherwise than they had. That too is a commit lost with most disks and anchors, which no witness knew. We did not trace whether a
 receipt had left. The judge excuses neither seed, so a long search will meet bug 2780 again.
 
+**Later,** on 7915909b, which has that bug's fix, all 2,500 were played: the seeds 0, 4, 8 and so on to 9,996, with `disaster` as the only scenario. None broke a rule.
+The stories have shifted since, so seed 660 is no longer the same one. The scripted tests of bug 2780 play its case.
+
 ## What is as strict, or weaker as decided
 
 | Where | Why it stands |

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -10,7 +11,7 @@ import (
 // therefore hold a false frame, which names a sender who did not sign. No replica ever decides one:
 //
 //   - A leader decides an entry only once its frames have passed their check.
-//   - If a check fails, the leader proposes an entry that drops the frames of all held entries. The gateways then send
+//   - If a check fails, the leader proposes an entry that drops the frames of all undecided ones. The gateways then send
 //     those requests again, as after a failover.
 //   - A new leader checks the entries that it inherits. The check depends only on a frame's bytes, so no earlier leader
 //     has decided an entry that fails it, or a later one.
@@ -41,6 +42,11 @@ func (c *Check) Await() uint32 {
 	}
 	c.state.CompareAndSwap(CheckRunning, CheckAwaited)
 	return c.state.Load()
+}
+
+// AnyHasFailed reports whether one of the checks has ended, and failed. Unlike Await, it asks for no Flush.
+func AnyHasFailed(checks []*Check) bool {
+	return slices.ContainsFunc(checks, func(c *Check) bool { return c != nil && c.state.Load() == CheckFailed })
 }
 
 // An UncheckedSubmit is a frame whose senders are still being checked. A host may give one to Sequencer.Receive in place

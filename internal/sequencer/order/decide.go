@@ -107,6 +107,7 @@ func (d *Decider) Decide(now time.Time) {
 		d.openTerm(now)
 	}
 	d.permits.giveBackUnused(now)
+	d.dropFalseFrames(now)
 	for budget := DecidedBytesPerFlush; len(d.keeper.held) > 0; {
 		next := d.keeper.held[0]
 		if next.at.Index > d.confirmed {
@@ -160,17 +161,26 @@ func (d *Decider) confirmNext(now time.Time) {
 	}
 }
 
-// confirmIfChecked confirms the held entries up to source, or has their frames dropped if one is false.
+// confirmIfChecked confirms the held entries up to source, once their frames have passed their checks.
 func (d *Decider) confirmIfChecked(now time.Time, source *heldEntry) {
-	switch falseEntry, isKnown := d.keeper.findFalseEntry(source.at.Index); {
-	case !isKnown:
-	case falseEntry == 0:
-		d.proposer.adjustCommitMargin(now, source.proposal, false)
-		d.confirmed = source.at.Index
-		if source.proposal.isQuick(now) { // The entries after it are younger still.
-			d.permits.openRound(now)
-		}
-	case d.proposer.MayPropose(now):
+	if falseEntry, isKnown := d.keeper.findFalseEntry(source.at.Index); !isKnown || falseEntry > 0 {
+		return
+	}
+	d.proposer.adjustCommitMargin(now, source.proposal, false)
+	d.confirmed = source.at.Index
+	if source.proposal.isQuick(now) { // The entries after it are younger still.
+		d.permits.openRound(now)
+	}
+}
+
+// dropFalseFrames proposes an entry that drops the frames of all undecided entries, as soon as one is known to be false.
+// It does not wait for that frame's commit, which may take long. No entry may be among them that is, or may have been, decided.
+func (d *Decider) dropFalseFrames(now time.Time) {
+	hasFalseFrame := d.proposer.hasFalseFrame() || d.keeper.holdsFalseFrame()
+	if !hasFalseFrame || d.proposer.isDroppingFrames() {
+		return
+	}
+	if d.HasResolvedInherited() && !d.hasBacklog() && d.proposer.MayPropose(now) {
 		entry := d.proposer.newPlacingEntry(now)
 		entry.DropsFrames = true
 		d.proposer.ProposeEntry(now, entry)

@@ -130,7 +130,7 @@ func (f *Filler) proposeNext(now time.Time) bool {
 func (f *Filler) logHasRoom(now time.Time) bool {
 	// An entry that followed late ones, or a backlog of confirmed ones, would have to wait with them. In a stall, its
 	// ElapsedMs would also use up the time in which the promises before it answer repeats, before they are even signed.
-	placesLateAnew := f.proposer.isPlacingAnew() && !f.decider.keeper.holdsInherited()
+	placesLateAnew := f.proposer.isPlacingAnew() && f.decider.keeper.holdsRequests() && !f.decider.keeper.holdsInherited()
 	heldUp := placesLateAnew || f.proposer.isDroppingFrames() || f.decider.hasBacklog() || f.proposer.logIsStalled(now)
 	if heldUp || f.logPaidUntil.Sub(now) > logBurst || f.replica.Position().Backlogged {
 		return false

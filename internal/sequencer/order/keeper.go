@@ -276,6 +276,16 @@ func (k *Keeper) findFalseEntry(last uint64) (index uint64, isKnown bool) {
 	return 0, true
 }
 
+// holdsFalseFrame reports whether a frame of a held entry has failed its check.
+func (k *Keeper) holdsFalseFrame() bool {
+	return slices.ContainsFunc(k.held, func(held *heldEntry) bool { return intake.AnyHasFailed(held.checks) })
+}
+
+// holdsRequests reports whether a held entry has requests to decide.
+func (k *Keeper) holdsRequests() bool {
+	return slices.ContainsFunc(k.held, func(held *heldEntry) bool { return held.DecidesRequests() })
+}
+
 // checkHeld starts a check of each held entry, for a leader that has inherited them.
 func (k *Keeper) checkHeld() {
 	for _, held := range k.held {

@@ -276,5 +276,10 @@ func (p *Proposer) marginForLinks() time.Duration {
 	return min(max(3*p.replica.Timing().RoundTrip-timing.CommitAllowance, 0), maxCommitMargin)
 }
 
+// hasFalseFrame reports whether a frame of an uncommitted entry has failed its check.
+func (p *Proposer) hasFalseFrame() bool {
+	return slices.ContainsFunc(p.uncommitted, func(proposed Proposal) bool { return intake.AnyHasFailed(proposed.checks) })
+}
+
 // isDroppingFrames reports whether an uncommitted entry drops frames. No later frame may be proposed meanwhile.
 func (p *Proposer) isDroppingFrames() bool { return p.lastDrop > p.replica.Position().Applied.Index }

@@ -69,13 +69,13 @@ func (j *judge) checkBreakAllowed(p *trackedPromise) {
 		wasDelivered := r.deliveredAt > 0 && r.deliveredAt <= at+transitTime
 		return !wasDelivered && (!signed || first.at > at-gatheringTime)
 	}
-	allowed := slices.ContainsFunc(j.deaths, func(d death) bool {
+	excusing := slices.IndexFunc(j.deaths, func(d death) bool {
 		// Only a signature shows the epoch of the entry that admitted a promise.
 		return r.began <= d.at && mayBeUndelivered(d.at) && (!signed || uint64(first.epoch) <= d.term)
 	})
-	if allowed {
+	if excusing >= 0 {
 		j.counts["broken, and undelivered at a death"]++
-		if signed && first.at <= j.deaths[0].at {
+		if signed && first.at <= j.deaths[excusing].at {
 			j.counts["broken and paid, with a receipt from before a death"]++
 		}
 		return

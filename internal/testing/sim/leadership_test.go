@@ -201,18 +201,11 @@ func TestAFailoverThatNeedsASlowDiskTakesOneTermAndEightWrites(t *testing.T) {
 }
 
 // One commit drops the frame, and another takes its requests again. Each waits for the write in progress, and its own.
-func TestAFalseFrameAddsAtMostTwoCommitsToSuchAFailover(t *testing.T) {
+func TestSuchAFailoverTakesEightWritesAlsoWithAFalseFrame(t *testing.T) {
 	t.Parallel()
-	writes := mostWritesOfAFailover(t, true)
-	if writes > 8+2*2 {
+	if writes := mostWritesOfAFailover(t, true); writes > 8 {
 		t.Errorf("it took %.1f writes", writes)
 	}
-	knownbug.Expect(t, 108, func() error {
-		if writes > 8 {
-			return fmt.Errorf("with a false frame, it took %.1f writes", writes)
-		}
-		return nil
-	})
 }
 
 func TestAFailoverOverRoundTripsOfHalfASecondTakesAtMostThreeSeconds(t *testing.T) {

@@ -397,24 +397,23 @@ func TestASuddenRiseOfAllRoundTripsTo900MsHoldsRequestsUpForAtMostThreeSeconds(t
 	}
 }
 
+// This shows bug 4507.
 func TestASuddenDelayWithAFalseFrameHoldsRequestsUpForAtMostThreeSeconds(t *testing.T) {
 	t.Parallel()
-	s := newStory(t)
-	s.delaySequencers(320)
-	earlier := s.counts["false frame"]
-	for _, sequencer := range s.sequencers {
-		sequencer.isFalseFrame = func() bool { return s.counts["false frame"] == earlier }
-	}
-	gap := s.timeUntilPromise(s.now)
-	if gap > 4200 {
-		t.Errorf("there was no receipt for %v", gap.duration())
-	}
-	knownbug.Expect(t, 4507, func() error {
-		if gap > 3000 {
-			return fmt.Errorf("with a false frame, there was no receipt for %v", gap.duration())
+	for _, delay := range []millis{320, 450} {
+		for later := millis(0); later < 500; later += 125 {
+			s := newStory(t)
+			s.runFor(later)
+			s.delaySequencers(delay)
+			earlier := s.counts["false frame"]
+			for _, sequencer := range s.sequencers {
+				sequencer.isFalseFrame = func() bool { return s.counts["false frame"] == earlier }
+			}
+			if gap := s.timeUntilPromise(s.now); gap > 3000 || s.counts["false frame"] == earlier {
+				t.Errorf("with a delay of %d ms and %d false frames, there was no receipt for %v", delay, s.counts["false frame"]-earlier, gap.duration())
+			}
 		}
-		return nil
-	})
+	}
 }
 
 func expectAReceiptSoonAfterADelay(t *testing.T, later, delay millis) {

@@ -20,7 +20,8 @@ import (
 //     cut off from its peers, and is back before the stall ends. No promise may break.
 //   - Stall and dead leader: the leader is killed during a stall. No promise may break, unless the leader dies in the
 //     stall's first moments, and then only what was in flight or undelivered.
-//   - All killed, for 0.2 to 5 s: only what was in flight or undelivered may break, and only near the grace period.
+//   - All killed, for 0.2 to 5 s: only what was in flight or undelivered may break, and only near the grace period. A
+//     third death follows, at the worst moment and for all of that period.
 //   - All paused, for 0.2 to 5 s: only what was decided and undelivered may break, and only near the grace period.
 //   - Storm with stalls: a storm, under its usual rules, with stalls among its faults.
 func RunStalls(seed uint64, logOutput io.Writer) Result {
@@ -121,6 +122,20 @@ func (w *world) playInterruptions() {
 		}
 		w.await(w.unhealthy)
 	}
+	if w.scenario == allKilled {
+		w.playWorstDeath()
+	}
+}
+
+// playWorstDeath kills all sequencers just as a receipt has left, for the whole grace period. Few drawn deaths break a receipt.
+func (w *world) playWorstDeath() {
+	w.awaitReceipt()
+	for signed, start := len(w.judge.signatures), w.now; len(w.judge.signatures) == signed && w.now-start < resumeWithin; {
+		w.clients.burst(2)
+		w.step()
+	}
+	w.killSequencers(millis(w.Genesis.GraceBlocks)*millis(w.Genesis.SettlementBlockMs), 0)
+	w.await(w.unhealthy)
 }
 
 // interrupt plays one interruption of the kind that the world's scenario names.
@@ -316,6 +331,11 @@ func (w *world) playAllKilled() {
 	lasts := between(w.planRand, 200, 5000)
 	spread := pick[millis](w.planRand, 50, 0, 300)
 	w.runToJustAfterDecision("all are killed")
+	w.killSequencers(lasts, spread)
+}
+
+// killSequencers kills all sequencers. Each restarts after lasts, and up to spread more.
+func (w *world) killSequencers(lasts, spread millis) {
 	var term uint64
 	for _, s := range w.sequencers {
 		term = max(term, s.log.Term())
