@@ -32,7 +32,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.Main(m, "TestAJoinedChainKeepsItsHistoryThroughFaultsAndLeaves") }
 
 // TestEVMChains runs dapps.test.js, then takes geth and its chain away in several ways, and at last has a second geth
 // import all that has happened.
