@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"time"
@@ -12,8 +13,10 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/penalty"
 )
 
 // DefaultMaxGasPrice is the MaxGasPrice, in wei, of a Call that sets none. At that price a plain transfer costs 0.021
@@ -77,13 +80,30 @@ func (c *Call) checkTip(chain Chain) error {
 	return nil
 }
 
-// price returns what a call offers for each gas. A call that sets no tip offers the suggested price or floor, whichever
-// is higher, but at most its MaxGasPrice.
+// price returns what a call offers for each gas. A call that sets no tip offers the suggested price, up to its MaxGasPrice,
+// or floor if that is higher.
 func (c *Client) price(ctx context.Context, call Call, chain Chain, floor uint64) *big.Int {
 	if call.Tip != nil {
 		return new(big.Int).Add(call.Tip, new(big.Int).SetUint64(chain.BaseFee))
 	}
-	return new(big.Int).SetUint64(min(max(c.suggestedPrice(ctx, chain), floor), call.maxGasPrice()))
+	return new(big.Int).SetUint64(max(min(c.suggestedPrice(ctx, chain), call.maxGasPrice()), floor))
+}
+
+// highestDemand returns the highest price that a refusal can make a request's draft pay. A penalty lifts the default limit to the
+// price at which the legs on that chain alone buy it, since the book asks that beside a chain's own ether.
+func (f *Future) highestDemand(n *Network, d *draft) uint64 {
+	o := f.copies.sent
+	if d.MaxGasPrice != 0 || o.Penalty == nil || o.Penalty.Cmp(n.MaxPenalty) > 0 {
+		return d.maxGasPrice()
+	}
+	var gas uint64
+	for _, other := range f.drafts {
+		if other.chain.ChainID == d.chain.ChainID {
+			gas += other.paidGas(o.binds(len(f.drafts)))
+		}
+	}
+	price := penalty.Least(n.rates().PriceToBuy(amountOf(o.Penalty), gas), uint256.Int{math.MaxUint64})
+	return max(DefaultMaxGasPrice, price.Uint64())
 }
 
 // headerBaseFee returns the base fee that the chain's blocks show, to which a transaction's tip is added.
@@ -171,7 +191,7 @@ func (f *Future) mayPay(n *Network, chainID, price uint64) bool {
 	chain, _ := n.ChainByID(chainID)
 	for i, tx := range f.request.Txs {
 		offeredLess := tx.ChainId().Uint64() == chainID && chain.pricePaid(tx).Cmp(new(big.Int).SetUint64(price)) < 0
-		if offeredLess && f.calls[i].Tip == nil && f.calls[i].maxGasPrice() >= price {
+		if offeredLess && f.drafts[i].Tip == nil && f.highestDemand(n, &f.drafts[i]) >= price {
 			return true
 		}
 	}

@@ -145,6 +145,35 @@ func sendTogether(p *Pipeline, calls ...Call) (errs []error) {
 	return errs
 }
 
+// The book asks that the first chain's leg alone buy the penalty, as if the other paid with a chain's own ether.
+// Guarantees: G49.
+func TestARequestPaysThePriceThatItsQuoteNames(t *testing.T) {
+	const quotedPrice = 1_428_571_428_572 // 21,000 gas at this price buy 0.3 ether.
+	n := network
+	n.Chains = []Chain{network.Chains[0], {Name: "joined", ChainID: 2, BaseFee: baseFee}}
+	for name, c := range map[string]struct {
+		demanded, maxGasPrice uint64
+		isPaid                bool
+	}{
+		"the quoted price": {quotedPrice, 0, true},
+		"a wei more":       {quotedPrice + 1, 0, false},
+		"over the limit":   {quotedPrice, quotedPrice - 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				m := &market{minimum: flat(c.demanded), suggested: baseFee}
+				p := m.pipeline(t)
+				p.client.network.Store(&n)
+				options := Options{Penalty: big.NewInt(3e17), Binding: BindNever}
+				_, err := p.Send(options, Call{Chain: "ferrow", MaxGasPrice: c.maxGasPrice}, Call{Chain: "joined"}).Wait()
+				if paid := m.pricesPaid(); slices.Equal(paid, []uint64{quotedPrice}) != c.isPaid || errors.Is(err, ErrUnderpriced) == c.isPaid {
+					t.Errorf("the request pays %d wei a gas, and ends with %v", paid, err)
+				}
+			})
+		})
+	}
+}
+
 func TestRepricing(t *testing.T) {
 	const gwei = params.GWei
 	risesAtNonce1 := func(nonce uint64) uint64 { return baseFee + min(nonce, 1)*(2*gwei-baseFee) }

@@ -102,7 +102,11 @@ func (p *Pipeline) signDrafts(f *Future, floors map[uint64]uint64) (err error) {
 	options := f.copies.sent
 	isBound := options.binds(len(f.drafts))
 	for i, d := range f.drafts {
-		f.drafts[i].price = p.client.price(p.ctx, d.Call, d.chain, floors[d.chain.ChainID])
+		floor := floors[d.chain.ChainID]
+		if floor > 0 {
+			floor = min(floor, f.highestDemand(p.client.Network(), &d))
+		}
+		f.drafts[i].price = p.client.price(p.ctx, d.Call, d.chain, floor)
 	}
 	if options.Penalty != nil {
 		p.client.Network().raisePrices(f.drafts, isBound, options.Penalty)

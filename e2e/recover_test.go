@@ -171,8 +171,9 @@ func TestASuccessorPaysALateClaimFromItsPredecessorsDisk(t *testing.T) {
 	fails(t, "an archive of the predecessor", "claim", "--dir", dir, hidden)
 	fails(t, "claim_expired", "claim", "--dir", dir, "--archive", archive, fileOf(t, kept))
 	fails(t, "holds no record", "claim", "--dir", dir, "--archive", t.TempDir(), hidden)
-	for range 2 {
-		succeeds(t, "claim", "--dir", dir, "--archive", archive, hidden)
+	member := filepath.Join(filepath.Dir(archive), "settlement-1")
+	for _, archives := range [][]string{{"--archive", member, "--archive", archive}, {"--archive", archive}} {
+		succeeds(t, append([]string{"claim", "--dir", dir, hidden}, archives...)...)
 		equal(t, "what was paid", g.paidTo(t, alice), kept.Promise.Penalty.Dec())
 	}
 }

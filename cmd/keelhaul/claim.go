@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
@@ -13,8 +14,8 @@ import (
 
 type claimCmd struct {
 	receiptArg
-	JSON    bool   `help:"Print the result as JSON: {promiseHash}."`
-	Archive string `placeholder:"URL" help:"An archive oracle of your own, for an old receipt whose blocks the network's nodes have pruned. For a predecessor's receipt, name the data directory of its stopped archive."`
+	JSON    bool     `help:"Print the result as JSON: {promiseHash}."`
+	Archive []string `placeholder:"URL" sep:"none" help:"An archive oracle of your own, for an old receipt whose blocks the network's nodes have pruned. For a predecessor's receipt, name the data directory of its stopped archive; if that has missed later blocks, repeat the flag with a member's."`
 	nodeFlags
 }
 
@@ -23,13 +24,13 @@ func (c *claimCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	switch info, notThere := os.Stat(c.Archive); {
-	case c.Archive == "":
+	switch archives := slices.DeleteFunc(c.Archive, func(name string) bool { return name == "" }); {
+	case len(archives) == 0:
 		err = record.Claim(ctx, receipt)
-	case notThere == nil && info.IsDir():
-		err = c.claimFromDirectory(ctx, receipt)
+	case len(archives) == 1 && !isDirectory(archives[0]):
+		err = record.ClaimWithArchive(ctx, receipt, client.NewRecord(archives[0]))
 	default:
-		err = record.ClaimWithArchive(ctx, receipt, client.NewRecord(c.Archive))
+		err = c.claimFromDirectories(ctx, receipt, archives)
 	}
 	if err != nil {
 		return err

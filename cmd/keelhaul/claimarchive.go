@@ -2,34 +2,33 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"path/filepath"
+	"os"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/record"
-	"github.com/keelhaul/keelhaul/internal/record/recordstore"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// claimFromDirectory claims a receipt with excerpts from a data directory, since no node of a network that has ended can run.
-func (c *claimCmd) claimFromDirectory(ctx context.Context, receipt *promise.Receipt) error {
-	blocks, err := recordstore.Open(filepath.Join(c.Archive, verdictstore.RecordDir), disk.Options{ReadOnly: true})
+// claimFromDirectories claims a receipt with excerpts from data directories, since no node of a network that has ended can run.
+func (c *claimCmd) claimFromDirectories(ctx context.Context, receipt *promise.Receipt, dirs []string) error {
+	records, err := verdictstore.OpenStopped(disk.OS, dirs...)
 	if err != nil {
-		return fmt.Errorf("%s holds no record: %w", c.Archive, err)
+		return err
 	}
-	defer blocks.Close()
-	_, height := blocks.Range()
+	defer records.Close()
 	excerpts := []*record.Excerpt{}
 	for i := range receipt.Promise.Legs {
-		excerpt, err := blocks.Excerpt(record.PositionOf(&receipt.Promise.Legs[i]), height)
-		if err == nil {
-			excerpts = append(excerpts, excerpt)
-		} else if !refusal.IsForgotten(err) { // The block may never have become final.
+		excerpt, err := records.Excerpt(record.PositionOf(&receipt.Promise.Legs[i]))
+		if err != nil {
 			return err
+		} else if excerpt != nil { // The block may never have become final.
+			excerpts = append(excerpts, excerpt)
 		}
 	}
 	urls, err := c.urls()
@@ -38,5 +37,14 @@ func (c *claimCmd) claimFromDirectory(ctx context.Context, receipt *promise.Rece
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	return jsonrpc.NewHedgedCaller(10*time.Second, func() []string { return urls }).Call(ctx, nil, "keelhaul_claim", receipt, excerpts)
+	err = jsonrpc.NewHedgedCaller(10*time.Second, func() []string { return urls }).Call(ctx, nil, "keelhaul_claim", receipt, excerpts)
+	if errors.Is(err, refusal.ClaimExpired) && len(dirs) == 1 && len(excerpts) > 0 {
+		return fmt.Errorf("%w; if this archive has missed later blocks, add --archive with the directory of a member or a backup", err)
+	}
+	return err
+}
+
+func isDirectory(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
 }

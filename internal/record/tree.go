@@ -86,7 +86,7 @@ func (t *Tree) hasPeak(root common.Hash) bool {
 }
 
 // Path returns the path from the block's root to its peak, as the tree is when it has that many blocks after this one.
-// later returns the place of the block that lies a distance after this one.
+// later returns the place of the block that lies a distance after this one. If it fails, the path ends there.
 func (p *TreePlace) Path(blocksAfter uint64, later func(distance uint64) (*TreePlace, error)) (path []common.Hash, err error) {
 	earlierPeaks := p.Peaks
 	for level := 0; ; level++ {
@@ -100,7 +100,7 @@ func (p *TreePlace) Path(blocksAfter uint64, later func(distance uint64) (*TreeP
 		default:
 			last, err := later(toEndOfParent)
 			if err != nil {
-				return nil, err
+				return path, err
 			}
 			path = append(path, last.node(level))
 		}

@@ -9,10 +9,11 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -52,6 +53,8 @@ func TestASuccessorPaysExactlyTheLateClaimsThatItsPredecessorWouldHave(t *testin
 	kept, paid := stated[0], stated[1]
 	hidden, neverSealed := w.Promise(7, kept.Deadline, w.Leg(rulestest.Ferrow, 3, 0, 3)), w.Promise(9, kept.Deadline, w.Leg(rulestest.Quay, 1, 0, 4))
 	hidden.Sequence, neverSealed.Sequence = kept.Sequence, kept.Sequence
+	inBlock0, onNoChain := w.Promise(20, kept.Deadline, w.Leg(rulestest.Ferrow, 0, 0, 5)), w.Promise(40, kept.Deadline, w.Leg(rulestest.Ferrow, 3, 0, 6))
+	inBlock0.Sequence, onNoChain.Sequence, onNoChain.Legs[0].ChainID = kept.Sequence, kept.Sequence, 999
 	w.EndBlocksUntil(w.Height + 3*rules.LookbackBlocks(w.Config))
 	excerpt, err := w.Store.Excerpt(record.PositionOf(&kept.Legs[0]), w.Height)
 	w.must(err)
@@ -73,9 +76,10 @@ func TestASuccessorPaysExactlyTheLateClaimsThatItsPredecessorWouldHave(t *testin
 	}
 	for range 2 {
 		successor.EndBlock(claim(kept, *excerpt), claim(kept, forged), claim(paid, *excerpt), claim(hidden, *excerpt), claim(neverSealed))
+		successor.EndBlock(claim(inBlock0), claim(onNoChain))
 		successor.EndBlocksUntil(successor.Height + 30)
 	}
-	if got := successor.Paid.Uint64() - before; got != 7+9 {
+	if got := successor.Paid.Uint64() - before; got != 7+9+20+40 {
 		t.Errorf("the successor has paid %d wei", got)
 	}
 }
@@ -95,6 +99,7 @@ func TestAReopenedWindowClosesWithAllOthers(t *testing.T) {
 }
 
 // claimLateInASuccessor claims a hidden receipt with the excerpt of an archive whose record ends that many look-backs after the inherited one.
+// A member's disk has the last look-back, and the roots of all blocks.
 func claimLateInASuccessor(t *testing.T, lookbacksAhead int) error {
 	w := newWorld(t, members...)
 	w.putKey(rulestest.SignerKey)
@@ -110,10 +115,17 @@ func claimLateInASuccessor(t *testing.T, lookbacksAhead int) error {
 	putWholeRecord(w)
 	w.putFerrow(height)
 	w.must(w.recover(consent))
-	archived := uint64(int(w.Height) + lookbacksAhead*int(lookback))
-	w.EndBlocksUntil(max(w.Height, archived))
-	excerpt, err := w.Store.Excerpt(position, archived)
+	ended := w.Height
+	archived := uint64(int(ended) + lookbacksAhead*int(lookback))
+	w.EndBlocksUntil(max(ended, archived))
+	putBlocks(w, "/whole", 1, ended)
+	putBlocks(w, "/member", ended-lookback, ended)
+	w.must(verdictstore.MergeRoots(w.fs, "/member", ended, []string{"/whole"}))
+	putBlocks(w, "/archive", 1, archived)
+	records, err := verdictstore.OpenStopped(w.fs, "/member", "/archive")
 	w.must(err)
+	excerpt, err := records.Excerpt(position)
+	w.must(errors.Join(err, records.Close()))
 	claim := w.ClaimOf(hidden)
 	claim.Excerpts = []record.Excerpt{*excerpt}
 	successor := rulestest.NewGame(t, w.network().Genesis, t.TempDir())
@@ -134,5 +146,23 @@ func TestASuccessorTakesALateClaimFromAnArchiveThatIsAhead(t *testing.T) {
 }
 
 func TestASuccessorTakesALateClaimFromAnArchiveThatIsFarBehind(t *testing.T) {
-	knownbug.Expect(t, 4504, func() error { return claimLateInASuccessor(t, -4) })
+	if err := claimLateInASuccessor(t, -4); err != nil {
+		t.Error(err)
+	}
+}
+
+// putBlocks writes a data directory with some of the record's blocks.
+func putBlocks(w *world, dir string, first, last uint64) {
+	replay := rulestest.NewGame(w.t, w.Config, w.t.TempDir())
+	for _, b := range w.Blocks[:last] {
+		_, err := replay.ApplyBlock(b, w.Store)
+		w.must(err)
+	}
+	w.must(disk.MakeDir(w.fs, dir))
+	w.must(verdictstore.Create(w.fs, dir, replay.State, func(put func(*record.Block, *record.BlockVerdicts) error) error {
+		for i := first - 1; i < last; i++ {
+			w.must(put(w.Blocks[i], w.Verdicts[i]))
+		}
+		return nil
+	}))
 }

@@ -21,7 +21,7 @@
   `TestAReceiptWhoseNumberTheRecordHasNotReachedDoesNotLapse`, `TestASplitOnAQuietChainDoesNotLapseBeforeItCanBeReported`
 - **In a successor:** Release 6 ended all late claims there: in one run, 39 hidden, broken receipts got `claim_expired`. The proof below had covered that, but shows
   only that the payment needs a bound. A successor now inherits the peaks of its predecessor's tree, and takes such claims while it takes other old receipts, of the
-  keys that the fund does not limit. No node of an ended network can run, so `keelhaul claim --archive` also reads the excerpts from a data directory. It does not bridge an archive's gaps. To inherit the
+  keys that the fund does not limit. No node of an ended network can run, so `keelhaul claim --archive` also reads the excerpts from a data directory. To inherit the
   blocks instead would take 8 bytes for each leg that was ever promised. `TestASuccessorPaysExactlyTheLateClaimsThatItsPredecessorWouldHave` and
   `TestASuccessorPaysALateClaimFromItsPredecessorsDisk` show it. A predecessor's splits still end with it.
 - **Limit:** Four cases remain, and in each the record is the same as in one that must not be paid.

@@ -1245,7 +1245,7 @@ The command removes the last three from a bug that is no longer open.
 | 4251 | [A sequencer that goes back to release 6 decides differently](4251-a-new-state-in-old-checkpoints.md) | fixed |
 | 4260 | [In an outage, a joined chain's misses are repaid by another joined chain's surety](4260-joined-chain-bills-another-in-an-outage.md) | fixed |
 | 4261 | [A team sees a cut before the leader does](4261-team-sees-a-cut-before-the-leader.md) | partly fixed |
-| 4262 | [Both clients quote wrongly for a bundle of a joined chain and a chain with a surety](4262-quotes-count-own-ether.md) | partly fixed |
+| 4262 | [Both clients quote wrongly for a bundle of a joined chain and a chain with a surety](4262-quotes-count-own-ether.md) | fixed |
 | 4263 | [A rolling upgrade refuses requests on chains with a surety](4263-rolling-upgrade-closes-a-chain-with-a-surety.md) | fixed |
 | 4264 | [A surety that a former operator pays goes to the present one](4264-former-operators-own-surety-is-passed-on.md) | fixed |
 | 4265 | [Before `finish-upgrade`, a refused claim strands a withdrawal](4265-refused-claim-strands-a-withdrawal.md) | fixed |
@@ -1283,7 +1283,7 @@ The command removes the last three from a bug that is no longer open.
 | 4501 | [Without a leader, `keelhaul_slots` forgot how far the last one had closed](4501-slots-without-a-leader-reopen-closed-blocks.md) | fixed |
 | 4502 | [After an overload, a client left its only given URL for good](4502-a-client-never-returns-after-an-overload.md) | fixed |
 | 4503 | [Each successor paid another surety's worth of a forged advance](4503-each-successor-pays-an-advance-again.md) | fixed |
-| 4504 | [A successor took a late claim only from an archive that ended with the inherited record](4504-a-late-claim-needs-an-archive-of-the-right-length.md) | partly fixed |
+| 4504 | [A successor took a late claim only from an archive that ended with the inherited record](4504-a-late-claim-needs-an-archive-of-the-right-length.md) | fixed |
 | 4506 | [A follower that fell silent before an outage tripled the receipts that broke](4506-a-silent-courier-breaks-more-promises.md) | fixed |
 | 4507 | [A false frame, just as the sequencers' links turn slow, holds receipts up for over 3 s](4507-a-false-frame-after-a-sudden-delay.md) | fixed |
 | 4508 | [A test of the leader's checker could hang](4508-a-test-of-the-checker-could-hang.md) | fixed |

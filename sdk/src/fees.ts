@@ -42,9 +42,9 @@ export class Fees {
 
   constructor(private readonly gateways: Gateways) {}
 
-  /** Returns a call's gas price. A call that sets no tip offers at least `floor`, up to its `maxGasPrice`. */
+  /** Returns a call's gas price. A call that sets no tip offers the suggested one, up to its `maxGasPrice`, or `floor` if that is higher. */
   async price(pricing: Pricing, chain: Rollup, floor = 0n): Promise<bigint> {
-    return offer(pricing, chain, pricing.tip === undefined ? max(await this.suggested(chain), floor) : 0n)
+    return pricing.tip === undefined ? max(offer(pricing, chain, await this.suggested(chain)), floor) : offer(pricing, chain, 0n)
   }
 
   /** Discards the suggestions, so that the next call of `price` fetches them again. */

@@ -4,12 +4,12 @@ import { hasFixedEnd } from './blocks.js'
 import type { Outcome } from './endpoint-pool.js'
 import { isTransient, isReason, KeelhaulError } from './errors.js'
 import { unestimatedGas } from './estimate.js'
-import { type Fees, mayPay, withHeadroom } from './fees.js'
+import { type Fees, withHeadroom } from './fees.js'
 import type { Gateways, TimedRequest } from './gateways.js'
 import { type Options, refuseUnknown } from './options.js'
 import { pacer, sleep } from './pacing.js'
 import { maxLegs, type Receipt } from './receipt.js'
-import { type Call, cloneSendOptions, type Draft, draftCalls, type DraftRequest, type SendOptions, signDrafts } from './sign.js'
+import { type Call, cloneSendOptions, type Draft, draftCalls, type DraftRequest, highestDemand, type SendOptions, signDrafts } from './sign.js'
 
 /** The most requests that may wait in a pipeline. */
 const maxQueued = 16_384
@@ -180,7 +180,7 @@ export class Pipeline {
       }
       const { chainId = 0n, minGasPrice = 0n } = outcome.error as KeelhaulError
       const namesPrice = isReason(outcome.error, 'underpriced') || isReason(outcome.error, 'account_limit')
-      const paysMore = namesPrice && mayAnyPay(request.drafts, chainId, minGasPrice)
+      const paysMore = namesPrice && mayAnyPay(request, chainId, minGasPrice)
       const isBehindGap = isReason(outcome.error, 'nonce_too_high') && chainsWithGap.has(chainId)
       if (paysMore) floors.set(chainId, max(floors.get(chainId) ?? 0n, withHeadroom(minGasPrice)))
       // A signer may be slow, as one that asks a person is. The blocks of a bound request were named before that.
@@ -353,7 +353,7 @@ function fitsIn(number: bigint | undefined, bits: number): boolean {
  * Reports whether some call offered less than `minGasPrice` on that chain, and is allowed to offer that much. A refusal
  * does not say which leg was underpriced, so a leg that may not pay more can be one that need not.
  */
-function mayAnyPay(drafts: Draft[], chainId: bigint, minGasPrice: bigint): boolean {
-  const tooCheap = drafts.filter(({ chain, price }) => chain.chainId === chainId && price < minGasPrice)
-  return tooCheap.some(({ call }) => mayPay(call, minGasPrice))
+function mayAnyPay(request: DraftRequest, chainId: bigint, minGasPrice: bigint): boolean {
+  const tooCheap = request.drafts.filter(({ chain, price }) => chain.chainId === chainId && price < minGasPrice)
+  return tooCheap.some((draft) => draft.call.tip === undefined && minGasPrice <= highestDemand(request, draft))
 }

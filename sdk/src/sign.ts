@@ -3,7 +3,7 @@ import { type Address, type Hex, type LocalAccount, parseTransaction } from 'vie
 import { max, min } from './amounts.js'
 import { bindBundle, withBindingGas } from './bundle.js'
 import { KeelhaulError } from './errors.js'
-import { type Fees, mayPay, type Pricing, uniqueFees } from './fees.js'
+import { defaultMaxGasPrice, type Fees, mayPay, type Pricing, uniqueFees } from './fees.js'
 import { headerBaseFee, minGas } from './gas.js'
 import type { Gateways } from './gateways.js'
 import type { Network, Rollup } from './network.js'
@@ -77,7 +77,10 @@ export type DraftRequest = { network: Network; drafts: Draft[]; absolute: Option
 /** Sets the price of each draft, and signs them. `floors` has the lowest price to offer for some chain IDs. */
 export async function signDrafts(account: Pick<LocalAccount, 'address' | 'signTransaction'>, fees: Fees, request: DraftRequest, floors?: Map<bigint, bigint>) {
   const { drafts, absolute, isBound } = request
-  for (const draft of drafts) draft.price = await fees.price(draft.call, draft.chain, floors?.get(draft.chain.chainId))
+  for (const draft of drafts) {
+    const floor = floors?.get(draft.chain.chainId)
+    draft.price = await fees.price(draft.call, draft.chain, floor && min(floor, highestDemand(request, draft)))
+  }
   if (absolute.penalty) raisePrices(request, absolute.penalty)
   const legs = drafts.map(({ call: { to, value, data }, chain, nonce, gas }, i) => ({
     from: account.address,
@@ -113,6 +116,17 @@ function feesOf({ call, chain, price, rivals, tag }: Draft) {
 export function penaltyPerWei(network: Network, { call, chain, gas }: Draft, isBound: boolean): bigint {
   const limit = isBound ? withBindingGas(gas) : gas
   return network.penaltyMultiple * (chain.engine === 'evm' ? minGas(call.data) : limit)
+}
+
+/**
+ * Returns the highest price that a refusal can make a draft pay. A penalty lifts the default limit to the price at which the legs
+ * on that chain alone buy it, since the book asks that beside a chain's own ether.
+ */
+export function highestDemand({ network, drafts, isBound, absolute: { penalty } }: DraftRequest, { call, chain }: Draft): bigint {
+  if (call.maxGasPrice !== undefined || !penalty || penalty > network.maxPenalty) return call.maxGasPrice ?? defaultMaxGasPrice
+  const onItsChain = drafts.filter((draft) => draft.chain.chainId === chain.chainId)
+  const perWei = onItsChain.reduce((sum, draft) => sum + penaltyPerWei(network, draft, isBound), 0n)
+  return max(defaultMaxGasPrice, perWei && (penalty + perWei - 1n) / perWei)
 }
 
 /** Raises the drafts' prices evenly until their fees buy a penalty, as far as their calls allow. */

@@ -52,7 +52,7 @@ class Market {
     maxPenalty: 10n ** 18n,
     graceBlocks: 30n,
     claimWindow: 300n,
-    chains: [{ name: 'ferrow', chainId: 1n, gasLimit: 0n, baseFee, offsetMs: 0n }],
+    chains: ['ferrow', 'joined'].map((name, i) => ({ name, chainId: BigInt(i + 1), gasLimit: 0n, baseFee, offsetMs: 0n })),
     settlement: null,
   }
 
@@ -196,6 +196,19 @@ test('a pipeline goes on after a price that it will not pay', async (t) => {
   const { send } = await new Market(flat(gwei), baseFee).connect(t)
   await assert.rejects(send({ maxGasPrice: baseFee }), { reason: 'underpriced', chainId: 1n, minGasPrice: gwei })
   await send()
+})
+
+test('a request pays the price at which one chain alone buys its penalty, and no more', async (t) => {
+  const quoted = 1_428_571_428_572n // 21,000 gas at this price buy 0.3 ether.
+  const cases = [[quoted, undefined, [quoted]], [quoted + 1n, undefined, []], [quoted, quoted - 1n, []]] as const
+  for (const [demanded, maxGasPrice, paid] of cases) {
+    const market = new Market(flat(demanded), baseFee)
+    const { keelhaul } = await market.connect(t)
+    const calls = [{ chain: 'ferrow', to: zeroAddress, maxGasPrice }, { chain: 'joined', to: zeroAddress }]
+    // The market's receipt lacks the second leg, so the call fails in any case.
+    await assert.rejects(keelhaul.send({ calls, penalty: 3n * 10n ** 17n, bind: false }))
+    assert.deepEqual(market.promised.map(({ price }) => price), paid)
+  }
 })
 
 test('the price of a new account is paid up to the ceiling', async (t) => {

@@ -14,27 +14,11 @@ var errNoExcerpt = refusal.Pruned.Because("this node has no such block, or only 
 // Excerpt returns the excerpt of a subject in the record's tree as it was after block height, which the Store must have.
 // It reads one block, and the verdicts of a few dozen.
 func (s *Store) Excerpt(subject record.Subject, height uint64) (*record.Excerpt, error) {
-	number, err := s.blockOf(subject, height)
+	excerpt, place, err := s.ExcerptInBlock(subject, height)
 	if err != nil {
 		return nil, err
 	}
-	place, err := s.TreePlace(number)
-	if err != nil {
-		return nil, err
-	}
-	b, err := s.Block(number)
-	if err != nil {
-		return nil, err
-	}
-	excerpt := b.Excerpt(place.Before, subject)
-	if hole, isHole := s.holeAround(number + 1); excerpt == nil && subject.Statement && isHole {
-		s.mu.RLock()
-		defer s.mu.RUnlock()
-		return nil, s.errHole(hole.First, hole.Last) // The search cannot tell the hole from the block before it.
-	}
-	if excerpt == nil || number > height {
-		return nil, errNoExcerpt
-	}
+	number := excerpt.Leaf.Height
 	path, err := place.Path(height-number, func(distance uint64) (*record.TreePlace, error) {
 		later, err := s.placeOnPath(number + distance)
 		if err == nil && later.Index != place.Index+distance {
@@ -44,6 +28,32 @@ func (s *Store) Excerpt(subject record.Subject, height uint64) (*record.Excerpt,
 	})
 	excerpt.Path = append(excerpt.Path, path...)
 	return excerpt, err
+}
+
+// ExcerptInBlock is Excerpt with a path only up to the root of the excerpt's own block, whose place it returns too.
+func (s *Store) ExcerptInBlock(subject record.Subject, height uint64) (*record.Excerpt, *record.TreePlace, error) {
+	number, err := s.blockOf(subject, height)
+	if err != nil {
+		return nil, nil, err
+	}
+	place, err := s.TreePlace(number)
+	if err != nil {
+		return nil, nil, err
+	}
+	b, err := s.Block(number)
+	if err != nil {
+		return nil, nil, err
+	}
+	excerpt := b.Excerpt(place.Before, subject)
+	if hole, isHole := s.holeAround(number + 1); excerpt == nil && subject.Statement && isHole {
+		s.mu.RLock()
+		defer s.mu.RUnlock()
+		return nil, nil, s.errHole(hole.First, hole.Last) // The search cannot tell the hole from the block before it.
+	}
+	if excerpt == nil || number > height {
+		return nil, nil, errNoExcerpt
+	}
+	return excerpt, place, nil
 }
 
 // TreePlace returns a block's place in the record's tree.

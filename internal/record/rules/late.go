@@ -114,7 +114,8 @@ func (e *evidence) shownMissedInEstate(by issuer, a *record.Action) (missed uint
 		leg := &p.Legs[i]
 		leaf, c := leafIn(estate.Tree.IsOnPathOf, a, record.PositionOf(leg)), e.evidenceOf(estate, leg)
 		isShown := leaf != nil && !isKept(leg, leaf.Positions.At(leg.Position), leaf.Height, p.Deadline)
-		if isShown || c != nil && c.WasLate(leg.BlockNumber, p.Deadline) {
+		hasNoBlock := c == nil || leg.BlockNumber == 0
+		if isShown || hasNoBlock || c.WasLate(leg.BlockNumber, p.Deadline) {
 			missed |= 1 << i
 		}
 	}
