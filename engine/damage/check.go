@@ -14,6 +14,9 @@ import (
 // that goes to stock geth, which cannot rebuild one.
 func CheckAll(path string) error {
 	const cacheMiB, handles = 64, 256
+	if err := CheckForHoles(path); err != nil {
+		return err
+	}
 	tables, err := pebble.New(path, cacheMiB, handles, "", false)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package execution
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -52,10 +53,11 @@ func TestATrieNodeThatTheCommitMissesIsDamage(t *testing.T) {
 	}
 	rawdb.DeleteLegacyTrieNode(db, account.Root)
 	r.start(db)
-	var reported error
-	r.OnDamage = func(err error) { reported = err }
+	var first atomic.Pointer[error] // The program's OnDamage does not return, so the library never gets that error.
+	r.OnDamage = func(err error) { first.CompareAndSwap(nil, &err) }
 	_, err = r.trySeal(r.block(2, r.call(&counter, "")))
-	if err == nil || reported == nil {
-		t.Errorf("the seal has ended with %v, and has told of %v", err, reported)
+	if err == nil || first.Load() == nil {
+		t.Fatalf("the seal has ended with %v, and has told of no damage", err)
 	}
+	want(t, "whether the read itself has told of the damage", errors.Is(*first.Load(), errLacksNode), true)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/trie"
+	"github.com/ethereum/go-ethereum/triedb"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keelhaul/keelhaul/internal/core/evm"
@@ -37,7 +38,7 @@ func (e *Engine) seal(order *engineapi.Order, sealed *engineapi.Sealed) error {
 		return err
 	}
 	parent, header, config := onParent.header(), newHeader(order.Context, order.Parent), e.chain.Config()
-	s, err := e.stateAfter(parent)
+	s, err := e.stateAfter(parent, triedb.NewDatabase(requiredNodes{e.tries.Disk(), e}, triedb.HashDefaults))
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,9 @@
 package execution
 
 import (
+	"errors"
+	"fmt"
+
 	"github.com/VictoriaMetrics/fastcache"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/rawdb"
@@ -41,6 +44,23 @@ func (c cachedNodes) Get(hash []byte) ([]byte, error) {
 // Tries returns the tries that the seals use. They are the quickest way to a recent state.
 func Tries(e *Engine) *triedb.Database { return e.tries }
 
+// requiredNodes is a database for the tries of a state that the engine must have. It tells of a missing node before the library
+// learns of that, whose workers note their errors without a lock.
+type requiredNodes struct {
+	ethdb.Database
+	engine *Engine
+}
+
+var errLacksNode = errors.New("a trie lacks a node")
+
+func (r requiredNodes) Get(hash []byte) ([]byte, error) {
+	node, err := r.Database.Get(hash)
+	if err != nil {
+		return nil, r.engine.damaged(fmt.Errorf("%w, %x: %w", errLacksNode, hash, err))
+	}
+	return node, nil
+}
+
 // A sealStore is the database of a seal's state.
 type sealStore struct {
 	state.Database
@@ -48,8 +68,8 @@ type sealStore struct {
 }
 
 // stateAfter returns a sealed block's state. Only a seal may commit it.
-func (e *Engine) stateAfter(parent *types.Header) (*state.StateDB, error) {
-	return state.New(parent.Root, sealStore{state.NewMPTDatabase(e.tries, e.code).WithSnapshot(e.chain.Snapshots()), e})
+func (e *Engine) stateAfter(parent *types.Header, tries *triedb.Database) (*state.StateDB, error) {
+	return state.New(parent.Root, sealStore{state.NewMPTDatabase(tries, e.code).WithSnapshot(e.chain.Snapshots()), e})
 }
 
 // Commit writes the changes of a state, in no order. No block names that state yet.

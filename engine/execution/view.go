@@ -39,7 +39,7 @@ func (e *Engine) viewOf(hash common.Hash) (*view, error) {
 	if header == nil {
 		return nil, fmt.Errorf("the engine lacks the block %s", hash)
 	}
-	s, err := e.stateAfter(header)
+	s, err := e.stateAfter(header, e.tries)
 	if err != nil {
 		return nil, err
 	}

@@ -6,4 +6,4 @@
 - **Cause:** Pebble takes a bad record of that file for its end, and drops the later tables. The library's commit then keeps only the text of the error, and the seal looked for its type.
 - **Fix:** The seal asks the state for the error itself. It costs nothing.
 - **Test:** `TestATrieNodeThatTheCommitMissesIsDamage`
-- **Lead:** Such a hole might leave the flat copy stale, and a seal does not check what it only reads. No fault of a disk has shown that.
+- **Lead:** Such a hole might leave the flat copy stale, and a seal does not check what it only reads. That is [4810](4810-a-damaged-manifest-leaves-old-values.md).

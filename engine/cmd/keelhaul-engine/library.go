@@ -76,6 +76,11 @@ func (p *process) openLibrary(genesis *statecopy.Genesis, listen netip.AddrPort)
 	}
 	watcher := &damage.Watcher{Dir: stack.ResolvePath(filepath.Base(databaseDir)), Note: p.note, Stop: p.stopAt}
 	watcher.WatchFiles()
+	if err := damage.CheckForHoles(watcher.Dir); errors.Is(err, damage.ErrCorrupt) {
+		p.stopAt(err)
+	} else if err != nil {
+		return nil, errors.Join(err, stack.Close())
+	}
 	c := ethconfig.Defaults
 	if c.Genesis, err = genesis.Prepare(databaseDir); err != nil {
 		return nil, errors.Join(err, stack.Close())

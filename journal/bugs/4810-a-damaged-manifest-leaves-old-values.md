@@ -1,0 +1,14 @@
+# 4810. A damaged manifest leaves old values in an engine, and a seal makes one final
+
+- **State:** fixed
+- **Found by:** a lead of [4510](4510-a-missing-trie-node-was-not-damage.md)
+- **How it showed:** On real processes, a price was set to 1 and then to 2. One bit of Pebble's MANIFEST was flipped, in the record of the flush that held the 2. The input tables of the next
+  compaction were put back, as if that had not ended. `eth_call` then said 1, a block was sealed with a log of that, and `status` named no problem.
+- **Cause:** Pebble takes a bad record for the file's end, deletes the later tables, and replays the logs that it finds. So the newest writes stand on a hole. Once a compaction has deleted its
+  inputs, Pebble refuses to open, which is why the first try showed nothing.
+- **Fix:** Before Pebble opens a database, the engine checks that the first log begins no later than the manifest ends, and that each log continues the one before. A bad record is damage
+  unless the manifest's first log is still there, as it is after a torn write. `leave` checks the same.
+- **Weighed:** A seal could check each value that it only reads against the tries. That slows every block, and leaves `eth_call` wrong.
+- **Cost:** A start reads the logs twice. A record that a power cut tears between a start and the first flush costs a rebuild. A manifest that is cut exactly between two records passes, if
+  the last one left was written after all the lost writes.
+- **Test:** `TestNoDamageToTheManifestLeavesAHoleUnnoticed`, `TestNoPowerCutOrRestartIsTakenForAHole`
