@@ -19,14 +19,14 @@ import (
 type importFlags struct {
 	Import           string      `and:"import" type:"existingfile" placeholder:"FILE" help:"With --evm: begin with the state in this output of geth dump."`
 	StateRoot        common.Hash `and:"import" placeholder:"HASH" help:"The stateRoot of the block after which --import was dumped."`
-	Timestamp        uint64      `placeholder:"SECONDS" help:"With --import: the timestamp of that block, if the chain lacks the contract of EIP-4788, which tells it."`
+	Timestamp        *uint64     `placeholder:"SECONDS" help:"With --import: the timestamp of that block. Needed if the chain lacks the contract of EIP-4788, which tells it."`
 	ClearDelegations bool        `help:"With --import: remove the code that accounts have delegated by EIP-7702."`
 }
 
 // read returns the checked state, or nil if the chain brings none.
 func (f *importFlags) read(isEVM bool) (*moving.Import, error) {
 	switch {
-	case f.Import == "" && !f.ClearDelegations && f.Timestamp == 0:
+	case f.Import == "" && !f.ClearDelegations && f.Timestamp == nil:
 		return nil, nil
 	case f.Import == "" || !isEVM:
 		return nil, errors.New("--import needs --evm, and --clear-delegations and --timestamp need --import")
@@ -44,6 +44,9 @@ func (f *importFlags) read(isEVM bool) (*moving.Import, error) {
 	if err == nil {
 		err = dump.Adapt(f.ClearDelegations)
 	}
+	if err == nil && dump.LastTime == 0 && f.Timestamp == nil {
+		err = errors.New("it does not tell the time of its block, so its contracts might see time go back; add --timestamp with that block's")
+	}
 	if errors.Is(err, evm.ErrDelegated) {
 		err = fmt.Errorf("%w; have its owner revoke that, or add --clear-delegations", err)
 	}
@@ -55,7 +58,9 @@ func (f *importFlags) read(isEVM bool) (*moving.Import, error) {
 	if !dump.Dropped.IsZero() {
 		fmt.Printf("%s more were at the addresses of Keelhaul's vaults and filler, which begin anew.\n", inEther(dump.Dropped.ToBig()))
 	}
-	brought.LastTime = max(brought.LastTime, f.Timestamp)
+	if f.Timestamp != nil {
+		brought.LastTime = max(brought.LastTime, *f.Timestamp)
+	}
 	return brought, nil
 }
 

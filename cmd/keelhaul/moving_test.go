@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +15,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain/moving"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestNoChainJoinsBeforeTheTimeOfItsLastBlock(t *testing.T) {
@@ -44,10 +44,13 @@ func TestNoStateIsImportedWithoutTheTimeOfItsLastBlock(t *testing.T) {
 	if err := os.WriteFile(flags.Import, []byte(`{"root":"`+types.EmptyRootHash.Hex()+`"}`+"\n"), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, 4086, func() error {
-		if brought, err := flags.read(true); err == nil && brought.LastTime == 0 {
-			return errors.New("the state is taken, although nothing tells whether its contracts will see time go back")
+	if _, err := flags.read(true); err == nil || !strings.Contains(err.Error(), "--timestamp") {
+		t.Errorf("nothing tells whether the contracts will see time go back, and the import ends with %v", err)
+	}
+	for _, timestamp := range []uint64{0, 1_800_000_000} {
+		flags.Timestamp = &timestamp
+		if brought, err := flags.read(true); err != nil || brought.LastTime != timestamp {
+			t.Errorf("with --timestamp %d, the import is %+v, %v", timestamp, brought, err)
 		}
-		return nil
-	})
+	}
 }
