@@ -196,6 +196,24 @@ func TestADeadlineAllowsForTheTimeThatAStatusWasOnItsWay(t *testing.T) {
 	}
 }
 
+// Guarantees: G22.
+func TestADeadlineOnAnEVMChainAllowsForTheSealOfAFullBlock(t *testing.T) {
+	sealHeight := func(edit func(*genesis.Genesis)) uint64 {
+		c := newClusterWith(t, edit, "a", "b", "c")
+		return c.leader().window(0).SealHeight
+	}
+	usual := sealHeight(func(*genesis.Genesis) {})
+	for grace, added := range map[uint64]uint64{30: 5, 10: 2} {
+		got := sealHeight(func(g *genesis.Genesis) {
+			g.Chains[0].UseEVM()
+			g.GraceBlocks = grace
+		})
+		if got != usual+added {
+			t.Errorf("with a grace period of %d, the seal is expected at height %d, want %d", grace, got, usual+added)
+		}
+	}
+}
+
 func TestAChainWhoseBlocksWaitForTheLogStaysHealthy(t *testing.T) {
 	c := newCluster(t)
 	leader := c.leader()

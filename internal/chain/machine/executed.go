@@ -9,16 +9,14 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
-
-// sealSpeedup is how many times as fast as the slowest contracts a seal gets through gas, if all of that has written slots.
-const sealSpeedup = 8
 
 // gasDone returns how much of an unsealed block's gas counts as done. What its seal may take does not.
 func (c *Chain) gasDone(b *Block) uint64 {
 	executed := min(b.Header.GasUsed, c.engine.Executed(b.Header.Number))
-	return executed - executed/sealSpeedup
+	return executed - executed/genesis.SealSpeedup
 }
 
 // describeExecuted returns Pong.Executed.

@@ -165,15 +165,15 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	c.clock.noteSettlement(now, status, s.genesis)
 	c.readClock(now)
 	askedMs := c.clock.ms(status.AskedAt(now))
-	f.pace.note(now, dueMark{s.genesis.BlockAt(s.chain, askedMs), status.Height}, s.genesis.GraceBlocks)
+	if askedAt := status.AskedAt(now); askedAt.After(f.heightAt) {
+		f.heightAt = askedAt
+	}
+	f.pace.note(now, f.heightAt, dueMark{s.genesis.BlockAt(s.chain, askedMs), status.Height}, s.genesis.GraceBlocks)
 	f.announced.note(askedMs, status, s.latestRules)
 	if status.Height > f.height {
 		f.behindSince = time.Time{}
 	}
 	f.height, f.release, s.due = status.Height, status.Release, withFormerTimes(c.clock.ms(now), reported.Due)
-	if askedAt := status.AskedAt(now); askedAt.After(f.heightAt) {
-		f.heightAt = askedAt
-	}
 	f.accepted = max(reported.Accepted, reported.Final)
 
 	holdsFinalBlock := s.holds(reported.Final, reported.FinalHash)

@@ -26,6 +26,8 @@ const (
 	// listeningTime is how long a node listens after a start, a pause or an outage of settlement, before it believes that
 	// it has heard whatever its sockets, its twin and the sequencers had to say.
 	listeningTime = time.Second
+	// longestSteadyLag bounds the wait for a status that a node puts down to its disk, and not to a pause.
+	longestSteadyLag = 2 * maxSaveWait
 )
 
 // sealEvidence is all that the rule for sealing depends on.
@@ -38,10 +40,12 @@ type sealEvidence struct {
 	// by settlement heights from deadline to lastDeadline.
 	held                   promise.BlockNumber
 	deadline, lastDeadline uint64
-	execution              uint64 // how many settlement blocks the engine may need for the held block
+	// sealing is how many settlement blocks the engine may need once the held block is closed. It runs the legs while
+	// that is open, so an earlier close would gain nothing for those.
+	sealing uint64
 
 	height      uint64 // settlement's, in the last status
-	unheard     uint64 // how many blocks settlement can have made while that status was on its way
+	unheard     uint64 // how many blocks a slow disk or link costs; see settlementPace.blocksLost
 	grace       uint64 // the grace period, in settlement blocks
 	hasListened bool   // for listeningTime
 	twinHasMore bool   // the twin has legs that this node lacks, and should be the first to give up
@@ -65,7 +69,7 @@ func (e sealEvidence) spareBlocks() uint64 {
 	if e.twinHasMore {
 		spare--
 	}
-	return spare + e.unheard + e.execution
+	return spare + e.unheard + e.sealing
 }
 
 // sealDue applies the rule for sealing.
@@ -95,19 +99,13 @@ func (c *Chain) sealEvidence(now time.Time) sealEvidence {
 		b := s.unsealed[n-1]
 		e.held, e.deadline, e.lastDeadline = b.Header.Number, b.deadline, b.lastDeadline
 		if s.Rules().IsEVM() {
-			e.execution = blocksToExecute(g, b.Header.GasUsed-c.gasDone(b)) // Until the seal, GasUsed is the sum of the legs' limits.
+			e.sealing = g.BlocksToSeal(b.Header.GasUsed) // Until the seal, GasUsed is the sum of the legs' limits.
 		}
 	}
 	e.height, e.grace = c.finality.height, g.GraceBlocks
-	e.unheard = uint64(max(0, pace.heardAt.Sub(c.finality.heightAt).Milliseconds()) / g.SettlementBlockMs)
+	e.unheard = pace.blocksLost(g)
 	e.hasListened, e.twinHasMore = pace.hasListened(now), c.twinHasMore()
 	return e
-}
-
-// blocksToExecute returns how many settlement blocks the slowest contracts take for that much gas, to the nearest.
-func blocksToExecute(g *genesis.Genesis, gas uint64) uint64 {
-	gasPerBlock := genesis.SlowestGasPerSecond / 1000 * uint64(g.SettlementBlockMs)
-	return (gas + gasPerBlock/2) / gasPerBlock
 }
 
 // sealThrough closes the blocks up to last to further legs. Each is sealed as soon as the engine has executed it.
@@ -135,7 +133,9 @@ func (c *Chain) hasCaughtUp(now time.Time) bool {
 type settlementPace struct {
 	heardAt    time.Time // when the last status came
 	heardSince time.Time // since when statuses have come without a break of listeningTime
-	marks      []dueMark // one for each height of the last gracesForTwin grace periods, oldest first
+	// lag is how long before heardAt the latest question was asked that has an answer. Each status waits for an fsync.
+	lag   time.Duration
+	marks []dueMark // one for each height of the last gracesForTwin grace periods, oldest first
 }
 
 // A dueMark says that a block was due by a settlement height.
@@ -144,12 +144,12 @@ type dueMark struct {
 	height uint64
 }
 
-// note takes the mark of a status that has just come.
-func (p *settlementPace) note(now time.Time, mark dueMark, grace uint64) {
-	if !p.hears(now) {
+// note takes the mark of a status that has just come. A wait as long as the last one is a slow disk's, and no break.
+func (p *settlementPace) note(now, askedAt time.Time, mark dueMark, grace uint64) {
+	if !p.hears(now.Add(-min(p.lag, longestSteadyLag))) {
 		p.heardSince = now
 	}
-	p.heardAt = now
+	p.heardAt, p.lag = now, max(0, now.Sub(askedAt))
 	if n := len(p.marks); n > 0 && p.marks[n-1].height == mark.height {
 		p.marks = p.marks[:n-1]
 	}
@@ -157,6 +157,13 @@ func (p *settlementPace) note(now time.Time, mark dueMark, grace uint64) {
 	for len(p.marks) > 1 && p.marks[1].height+gracesForTwin*grace <= mark.height {
 		p.marks = p.marks[1:]
 	}
+}
+
+// blocksLost returns how many settlement blocks the lag costs. A slow node pays it three times: the last status is that
+// old, the next one is as far off, and the sealed block needs an fsync. The usual spare blocks cover a short lag's last two.
+func (p *settlementPace) blocksLost(g *genesis.Genesis) uint64 {
+	lagMs := p.lag.Milliseconds()
+	return uint64(max(lagMs, 3*lagMs-(mostSpareBlocks-finalityBlocks)*g.SettlementBlockMs) / g.SettlementBlockMs)
 }
 
 // dueSince returns the last block that has been due for that many settlement blocks, or 0.

@@ -1,16 +1,14 @@
 package machine
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	. "github.com/keelhaul/keelhaul/internal/chain/chaintest"
+	"github.com/keelhaul/keelhaul/internal/chain/engine"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -113,61 +111,79 @@ func TestABlockStaysCompleteWhenTheSequencersVanish(t *testing.T) {
 
 // Guarantees: G22.
 func TestABusyEVMBlockWaitsForItsLegsAsLongAsAnyOther(t *testing.T) {
-	withAndWithoutATwin(t, func(t *testing.T, r *rig) {
-		r.runWithSettlement(Slot+24*time.Second, protocol.Cursor{})
-		r.state.Rules().UseEVM()
-		r.state.unsealed[0].Header.GasUsed = 635e6
-		r.UseEngine(quickEngine{})
-		knownbug.Expect(t, 4070, func() error {
-			if r.sealEvidence(r.Now).lastSealable() > 0 {
-				return errors.New("a block whose legs have all run gives up on the others within 24 s")
-			}
-			return nil
+	for name, e := range map[string]engine.Engine{"that has run its legs": quickEngine{}, "that has run none": engine.Simulated{}} {
+		t.Run("with an engine "+name, func(t *testing.T) {
+			withAndWithoutATwin(t, func(t *testing.T, r *rig) {
+				// The leader adds the time for a full block's seal to the deadline.
+				b := r.state.unsealed[0]
+				b.deadline += r.Genesis.BlocksToSeal(genesis.MaxEVMGasLimit)
+				b.lastDeadline = b.deadline
+				r.runWithSettlement(Slot+25*time.Second, protocol.Cursor{})
+				r.UseEngine(e)
+				Want(t, "the last block after 25 s", r.sealableWith(true, genesis.MaxEVMGasLimit), 0)
+				r.runWithSettlement(2*time.Second, protocol.Cursor{})
+				Want(t, "the last block after 27 s", r.sealableWith(true, genesis.MaxEVMGasLimit), 1)
+			})
 		})
-	})
+	}
 }
 
 // Guarantees: G22.
 func TestAChainWithASlowDiskStopsWaitingInTimeForItsFsyncs(t *testing.T) {
-	const fsync = 2500 * time.Millisecond // Each status waits for one, and so does the seal.
-	withAndWithoutATwin(t, func(t *testing.T, r *rig) {
-		for r.sealed() == 0 {
-			askedAt := r.Now
-			r.Run(fsync)
-			r.deliver("l1", &protocol.SettlementStatus{
-				Height: uint64(askedAt.Sub(GenesisTime).Seconds()), AskedMs: uint64(askedAt.UnixMilli()),
-				Chains: []protocol.ChainFinality{{FinalHash: r.state.Block(0).Hash}},
-			})
-			r.Run(Tick)
-		}
-		knownbug.Expect(t, 4071, func() error {
-			if postedAt := r.Now.Add(fsync).Sub(GenesisTime); postedAt >= heldDeadline*time.Second {
-				return fmt.Errorf("the block is durable only after %v, which is past its deadline", postedAt)
+	for fsync := 100 * time.Millisecond; fsync <= 5*time.Second; fsync += 300 * time.Millisecond { // Each status waits for one, and so does the seal.
+		withAndWithoutATwin(t, func(t *testing.T, r *rig) {
+			for r.sealed() == 0 {
+				askedAt := r.Now
+				r.Run(fsync)
+				r.deliverStatusOf(askedAt, uint64(askedAt.Sub(GenesisTime).Seconds()))
 			}
-			return nil
+			if postedAt := r.Now.Add(fsync).Sub(GenesisTime); postedAt >= heldDeadline*time.Second {
+				t.Errorf("with fsyncs of %v, the block is durable only after %v, which is past its deadline", fsync, postedAt)
+			}
+			if waited := r.Now.Sub(GenesisTime) - Slot; waited < min(25*time.Second, 27*time.Second-2*fsync) {
+				t.Errorf("with fsyncs of %v, the block has waited for only %v", fsync, waited)
+			}
 		})
+	}
+}
+
+// deliverStatusOf answers an earlier question, and lets the chain act on that.
+func (r *rig) deliverStatusOf(askedAt time.Time, height uint64) {
+	r.deliver("l1", &protocol.SettlementStatus{
+		Height: height, AskedMs: uint64(askedAt.UnixMilli()), Chains: []protocol.ChainFinality{{FinalHash: r.state.Block(0).Hash}},
+	})
+	r.Run(Tick)
+}
+
+func TestALateAnswerOfAPausedSettlementIsNoSlowDisk(t *testing.T) {
+	withAndWithoutATwin(t, func(t *testing.T, r *rig) {
+		r.runWithSettlement(2*Slot, protocol.Cursor{})
+		pausedAt := r.Now
+		r.Run(20 * time.Second)
+		r.deliverStatusOf(pausedAt, r.finality.height)
+		Want(t, "the last block", r.sealed(), 0)
 	})
 }
 
-func TestAnEVMBlockStopsWaitingInTimeForItsExecution(t *testing.T) {
+// sealableWith returns the last block that could be sealed if the first had legs with that much gas.
+func (r *rig) sealableWith(isEVM bool, gas uint64) promise.BlockNumber {
+	rules, header := r.state.Rules(), &r.state.unsealed[0].Header
+	defer func(before genesis.Chain, gas uint64) { *rules, header.GasUsed = before, gas }(*rules, header.GasUsed)
+	if isEVM {
+		rules.UseEVM()
+	}
+	header.GasUsed = gas
+	return r.sealEvidence(r.Now).lastSealable()
+}
+
+func TestAnEVMBlockStopsWaitingInTimeForItsSeal(t *testing.T) {
 	withAndWithoutATwin(t, func(t *testing.T, r *rig) {
-		sealable := func(isEVM bool, gas uint64) promise.BlockNumber {
-			rules, before := r.state.Rules(), *r.state.Rules()
-			defer func() { *rules = before }()
-			if isEVM {
-				rules.UseEVM()
-			}
-			r.state.unsealed[0].Header.GasUsed = gas
-			return r.sealEvidence(r.Now).lastSealable()
-		}
-		const nineSeconds = 9 * genesis.SlowestGasPerSecond
-		r.runWithSettlement(Slot+16*time.Second, protocol.Cursor{})
-		Want(t, "the last block while slow calls have time to spare", sealable(true, nineSeconds), 0)
+		const fiveSeconds = 5 * genesis.SealSpeedup * genesis.SlowestGasPerSecond
+		r.runWithSettlement(Slot+20*time.Second, protocol.Cursor{})
+		Want(t, "the last block while its seal has time to spare", r.sealableWith(true, fiveSeconds), 0)
 		r.runWithSettlement(2*time.Second, protocol.Cursor{})
-		Want(t, "the last block with slow calls", sealable(true, nineSeconds), 1)
-		r.UseEngine(quickEngine{})
-		Want(t, "the last block with calls that have run", sealable(true, nineSeconds), 0)
-		Want(t, "the last block with one transfer", sealable(true, 21_000), 0)
-		Want(t, "the last block of a chain without contracts", sealable(false, nineSeconds), 0)
+		Want(t, "the last block with a slow seal", r.sealableWith(true, fiveSeconds), 1)
+		Want(t, "the last block with one transfer", r.sealableWith(true, 21_000), 0)
+		Want(t, "the last block of a chain without contracts", r.sealableWith(false, fiveSeconds), 0)
 	})
 }

@@ -47,6 +47,15 @@ func (c *Chain) HasBroughtState() bool { return c.BroughtRoot != common.Hash{} }
 // SlowestGasPerSecond is how fast the slowest contracts run; see journal/evm.md.
 const SlowestGasPerSecond = 17_000_000
 
+// SealSpeedup is how many times as fast as the slowest contracts a seal gets through gas, if all of that has written slots.
+const SealSpeedup = 8
+
+// BlocksToSeal returns how many settlement blocks an engine may take to seal legs with that much gas, which have run, to the nearest.
+func (g *Genesis) BlocksToSeal(gas uint64) uint64 {
+	gasPerBlock := SealSpeedup * SlowestGasPerSecond / 1000 * uint64(g.SettlementBlockMs)
+	return (gas + gasPerBlock/2) / gasPerBlock
+}
+
 // UseEVM makes a new chain an EVM chain, with the gas limit that suits one.
 func (c *Chain) UseEVM() {
 	if !c.IsEVM() && c.GasLimit == DefaultGasLimit {

@@ -18,6 +18,9 @@ const (
 	// MaxExtraMargin bounds the time by which a block's cut-off is moved earlier, for the chain's backlog and the
 	// commit margin together. A chain that would need more gets no promises.
 	MaxExtraMargin = 2 * time.Second
+	// mostSealingDivisor gives the part of a grace period that a deadline may add for an engine's seal. Clients and the record
+	// accept a whole one, of which a stale status can take half.
+	mostSealingDivisor = 4
 )
 
 // A WindowChooser chooses the blocks that new requests may get.
@@ -152,6 +155,9 @@ func (w *WindowChooser) chooseWindow(
 	untilSealMs := g.SealMs(chain, window.First) - chainMs
 	statusAgeMs := now.Sub(w.settlement.StatusAt()).Milliseconds()
 	window.SealHeight = w.settlement.Status().Height + uint64((statusAgeMs+untilSealMs)/g.SettlementBlockMs)
+	if c := &g.Chains[chain]; c.IsEVM() { // A full block stops waiting for its legs that much before its deadline.
+		window.SealHeight += min(g.BlocksToSeal(c.PeakGasLimit()), g.GraceBlocks/mostSealingDivisor)
+	}
 
 	silence := timing.Elapsed(link.lastAlive(), now)
 	delay := max(silence, backlog+commitMargin, time.Duration(status.DelayMs)*time.Millisecond)
