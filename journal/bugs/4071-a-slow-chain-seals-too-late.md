@@ -4,8 +4,10 @@
 - **Found by:** an independent check
 - **How it showed:** With fsyncs of 2.2 to 3 s, every receipt of the chain's last block broke. At 1.6 s all were honored.
 - **Cause:** The chain waits until four settlement blocks before the deadline, whatever its disk takes. With statuses over 1 s apart it never counts as having listened, and waits until two.
-- **Fix:** The node measures the lag of its statuses, each of which waits for an fsync, and stops waiting sooner by three times that, less two blocks. A wait as long as the last one is no break
-  in its listening. One late answer, as after a pause of settlement, still is.
-- **Cost:** With fsyncs of over 1 s, a leg that is on its way has less than 25 s: at least 27 s less two fsyncs. No rule can give both, since the deadline is signed before the disk turns slow,
-  and the block needs its fsync before that.
-- **Test:** `TestAChainWithASlowDiskStopsWaitingInTimeForItsFsyncs`, `TestALateAnswerOfAPausedSettlementIsNoSlowDisk`
+- **Fix:** The node measures the lag of its statuses, each of which waits for an fsync, and stops waiting sooner by four times that, less two blocks. A wait as long as the last one is no break
+  in its listening. One late answer, as after a pause of settlement, still is. The members' reports of their copies, without which no block is posted, no longer wait behind that fsync.
+- **Wrong at first:** Three times the lag passed the unit test and failed on real processes. A seal needs two fsyncs, of the log and of its index. And the injected `syncMs` did not reach the
+  attestation's file, which alone was written past package disk, so the node saw no lag at all. A slow device slows both.
+- **Cost:** With fsyncs of over 0.7 s, a leg that is on its way has less than 25 s: at least 27 s less three fsyncs. No rule can give both, since the deadline is signed before the disk turns slow,
+  and the block needs its fsyncs before that. A status takes one more goroutine on its way.
+- **Test:** `TestAChainWithASlowDiskStopsWaitingInTimeForItsFsyncs`, `TestALateAnswerOfAPausedSettlementIsNoSlowDisk`, `TestAMembersMessagesDoNotWaitForTheFsyncOfAnAttestation`

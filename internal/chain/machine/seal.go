@@ -159,11 +159,11 @@ func (p *settlementPace) note(now, askedAt time.Time, mark dueMark, grace uint64
 	}
 }
 
-// blocksLost returns how many settlement blocks the lag costs. A slow node pays it three times: the last status is that
-// old, the next one is as far off, and the sealed block needs an fsync. The usual spare blocks cover a short lag's last two.
+// blocksLost returns how many settlement blocks the lag costs. A slow node pays it four times: the last status is that old, the
+// next one is as far off, and the sealed block and its index need an fsync each. The usual spare blocks cover a part of that.
 func (p *settlementPace) blocksLost(g *genesis.Genesis) uint64 {
 	lagMs := p.lag.Milliseconds()
-	return uint64(max(lagMs, 3*lagMs-(mostSpareBlocks-finalityBlocks)*g.SettlementBlockMs) / g.SettlementBlockMs)
+	return uint64(max(lagMs, 4*lagMs-(mostSpareBlocks-finalityBlocks)*g.SettlementBlockMs) / g.SettlementBlockMs)
 }
 
 // dueSince returns the last block that has been due for that many settlement blocks, or 0.

@@ -130,17 +130,17 @@ func TestABusyEVMBlockWaitsForItsLegsAsLongAsAnyOther(t *testing.T) {
 
 // Guarantees: G22.
 func TestAChainWithASlowDiskStopsWaitingInTimeForItsFsyncs(t *testing.T) {
-	for fsync := 100 * time.Millisecond; fsync <= 5*time.Second; fsync += 300 * time.Millisecond { // Each status waits for one, and so does the seal.
+	for fsync := 100 * time.Millisecond; fsync <= 5*time.Second; fsync += 300 * time.Millisecond { // Each status waits for one, and the seal for two.
 		withAndWithoutATwin(t, func(t *testing.T, r *rig) {
 			for r.sealed() == 0 {
 				askedAt := r.Now
 				r.Run(fsync)
 				r.deliverStatusOf(askedAt, uint64(askedAt.Sub(GenesisTime).Seconds()))
 			}
-			if postedAt := r.Now.Add(fsync).Sub(GenesisTime); postedAt >= heldDeadline*time.Second {
+			if postedAt := r.Now.Add(2 * fsync).Sub(GenesisTime); postedAt >= heldDeadline*time.Second {
 				t.Errorf("with fsyncs of %v, the block is durable only after %v, which is past its deadline", fsync, postedAt)
 			}
-			if waited := r.Now.Sub(GenesisTime) - Slot; waited < min(25*time.Second, 27*time.Second-2*fsync) {
+			if waited := r.Now.Sub(GenesisTime) - Slot; waited < min(25*time.Second, 27*time.Second-3*fsync) {
 				t.Errorf("with fsyncs of %v, the block has waited for only %v", fsync, waited)
 			}
 		})

@@ -77,11 +77,11 @@ func (f *proofFile[T]) save() error {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := disk.OS.OpenFile(f.path, os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(append(encoded, checksumOf(encoded)...)); err == nil {
+	if _, err = file.WriteAt(append(encoded, checksumOf(encoded)...), 0); err == nil {
 		if err = file.Sync(); err == nil && f.durable == nil {
 			err = disk.OS.SyncDir(filepath.Dir(f.path))
 		}
@@ -104,32 +104,6 @@ func (d *Store) Proofs() machine.Proofs {
 // SavedAttestation returns the attestation in a data directory that no Store has open, or nil.
 func SavedAttestation(fsys disk.FS, dataDir string) *protocol.Attestation {
 	return readProof[protocol.Attestation](fsys, filepath.Join(dataDir, "attestation"))
-}
-
-// SavingAttestations passes a peer's messages to receive only once their newest attestation is durable. So the chain
-// shows no block as final that it could not prove after a crash.
-func (d *Store) SavingAttestations(receive func(string, []any) []any) func(string, []any) []any {
-	return func(from string, messages []any) []any {
-		if !d.saveAttestations(from, messages) {
-			return nil // The node is stopping.
-		}
-		return receive(from, messages)
-	}
-}
-
-func (d *Store) saveAttestations(from string, messages []any) (ok bool) {
-	hasStatus := false
-	for _, message := range messages {
-		if relayed, isRelayed := message.(*protocol.RelayedSettlementStatus); isRelayed {
-			message = relayed.Status
-		}
-		if status, isStatus := message.(*protocol.SettlementStatus); isStatus {
-			hasStatus = true
-			d.keepIfNewest(status.Attestation)
-			d.noteStatus(from, status)
-		}
-	}
-	return !hasStatus || d.failOnError(d.attestation.save())
 }
 
 func (d *Store) keepIfNewest(a *protocol.Attestation) {

@@ -18,20 +18,42 @@ func TestAChainSavesItsAttestationBeforeItShowsAFinalBlock(t *testing.T) {
 		return &protocol.SettlementStatus{Height: height, Attestation: &protocol.Attestation{Height: height}}
 	}
 	var onDisk, synced uint64
-	receive := d.SavingAttestations(func(string, []any) []any {
+	receive := d.SavingAttestations(func(_ string, others []any) []any { return others }, func(string, any) {
 		if a := loadProof[protocol.Attestation](r.dir, "attestation").newest.Load(); a != nil && d.attestation.durable != nil {
 			onDisk, synced = a.Height, d.attestation.durable.Height
 		}
-		return nil
 	})
 	for _, step := range []struct {
 		message any
 		height  uint64
 	}{{status(7), 7}, {&protocol.RelayedSettlementStatus{Status: status(9)}, 9}, {status(8), 9}} {
-		receive("settlement-1", []any{step.message})
+		onDisk, synced = 0, 0
+		copied := new(protocol.Copied)
+		others := receive("settlement-1", []any{step.message, copied})
+		Want(t, "whether only the other message goes on at once", slices.Equal(others, []any{copied}), true)
+		Want(t, "error", d.releaseStatuses(), nil)
 		Want(t, "the height on the disk", onDisk, step.height)
 		Want(t, "the height that is fsynced", synced, step.height)
 	}
+}
+
+// Guarantees: G22.
+func TestAMembersMessagesDoNotWaitForTheFsyncOfAnAttestation(t *testing.T) {
+	_, d := newPrunableStore(t)
+	defer d.log.Close()
+	var heights []uint64
+	receive := d.SavingAttestations(func(_ string, others []any) []any { return others }, func(_ string, status any) {
+		heights = append(heights, status.(*protocol.SettlementStatus).Height)
+	})
+	d.attestation.mutex.Lock() // as during an fsync
+	for height := range uint64(100) {
+		status := &protocol.SettlementStatus{Height: height, Attestation: &protocol.Attestation{Height: height}}
+		Want(t, "the messages that go on", len(receive("settlement-1", []any{status, new(protocol.Copied)})), 1)
+	}
+	d.attestation.mutex.Unlock()
+	Want(t, "error", d.releaseStatuses(), nil)
+	Want(t, "the statuses that were kept", len(heights), maxHeldStatuses)
+	Want(t, "the last of those", heights[len(heights)-1], 99)
 }
 
 func TestTheVoucherOfTheLastLegsOutlastsARestart(t *testing.T) {

@@ -47,8 +47,8 @@ const (
 const pruneInterval = 250 * time.Millisecond
 
 // Store is the Store of a real node. The event loop only appends to the log. One goroutine fsyncs, a second indexes
-// and prunes, a third runs the long jobs, which are checkpoints and rebuilds, a fourth repairs the history, and a fifth
-// keeps the pages of the cashbook.
+// and prunes, a third runs the long jobs, which are checkpoints and rebuilds, a fourth repairs the history, a fifth
+// keeps the pages of the cashbook, and a sixth saves attestations.
 type Store struct {
 	node    *node.Node
 	chain   int
@@ -67,6 +67,7 @@ type Store struct {
 	ages        *blockAges // Only the goroutine that prunes uses it.
 	attestation *proofFile[protocol.Attestation]
 	voucher     *proofFile[protocol.Voucher]
+	statuses    heldStatuses
 
 	// state.go and archive.go have what these do for an EVM chain.
 	state        *copies.StateFile
@@ -111,6 +112,7 @@ func Open(n *node.Node, chain int) (*Store, *machine.State, error) {
 		wake:  make(chan struct{}, 1),
 		jobs:  make(chan func(context.Context) error, 2),
 	}
+	d.statuses.wake = make(chan struct{}, 1)
 	d.Pages = d.newPages()
 	d.state = copies.NewStateFile(disk.OS, n.DataDir)
 	d.isArchive.Store(IsKeptForGood(n.DataDir))
@@ -237,6 +239,9 @@ func (d *Store) Start() (stop func() error) {
 	var workers sync.WaitGroup
 	ticker := time.NewTicker(pruneInterval)
 	workers.Go(func() { d.failOnError(handleEach(ctx, d.wake, func(struct{}) error { return d.fsync() })) })
+	workers.Go(func() {
+		d.failOnError(handleEach(ctx, d.statuses.wake, func(struct{}) error { return d.releaseStatuses() }))
+	})
 	workers.Go(func() { d.failOnError(d.Pages.Run(ctx)) })
 	workers.Go(func() {
 		tick := func(time.Time) error {
