@@ -82,6 +82,7 @@ type Member struct {
 
 	completeness completeness
 	lastLegs     lastLegs
+	clocks       sequencerClocks
 
 	// These fields hold what the leader has yet to propose.
 	statements  *statements
@@ -101,6 +102,7 @@ func NewMember(network *config.Network, name string, machine *Machine, log Log, 
 		net:        net,
 		detours:    map[string]detour{},
 		lastLegs:   lastLegs{},
+		clocks:     sequencerClocks{},
 		proofs:     map[string]*proof{},
 	}
 }
@@ -115,7 +117,11 @@ func (m *Member) Receive(now time.Time, from string, message any) {
 		if want.Progress != nil {
 			m.lastLegs[from] = lastLeg{want.Progress.LastLeg, now}
 		}
-		if hasStatus := m.log.Leading() && m.ready; !hasStatus && slices.Contains(m.sequencers, from) {
+		isSequencer := slices.Contains(m.sequencers, from)
+		if isSequencer {
+			m.clocks[from] = clockReading{int64(want.SentMs), now}
+		}
+		if hasStatus := m.log.Leading() && m.ready; !hasStatus && isSequencer {
 			m.net.Send(from, &protocol.NoStatus{AskedMs: want.SentMs})
 		}
 	}
@@ -242,7 +248,7 @@ func (m *Member) propose(now time.Time, applied uint64) {
 		e.Actions = append(e.Actions, m.actions.take(min(room, actionsPerEntry))...)
 	}
 	if endsBlock {
-		e.EndBlockMs = uint64(now.UnixMilli())
+		e.EndBlockMs = m.clocks.blockMs(now, m.sequencers, m.machine.TimeMs)
 		m.endedBlock = m.height + 1
 		if !m.keepsSchedule(now) {
 			m.nextBlockAt = now

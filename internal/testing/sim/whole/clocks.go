@@ -16,6 +16,29 @@ func (w *world) drawLargeStep() time.Duration {
 	return oneOf(w.random, largeSteps...) * oneOf[time.Duration](w.random, -1, 1, 1)
 }
 
+var largeStep = fault{"wrong clock", misled, func(w *world, i *incident) { i.setClocks(w.drawLargeStep()) }}
+
+// stepEachRolesClocks steps the clocks of one role after another: those of its leader, of any one node, or of all.
+func (w *world) stepEachRolesClocks() {
+	roles := []config.Role{config.Gateway, config.Sequencer, config.Settlement, config.Oracle, config.ChainRole}
+	w.random.Shuffle(len(roles), func(i, j int) { roles[i], roles[j] = roles[j], roles[i] })
+	for _, role := range roles {
+		all := w.of(role)
+		victims := nodes{oneOf(w.random, all...)}
+		if leaders := all.where(func(n *node) bool { return n.status().Leader }); len(leaders) > 0 && w.random.IntN(2) == 0 {
+			victims = leaders
+		}
+		i := w.inject(largeStep, oneOf(w.random, victims, all))
+		time.Sleep(oneOf(w.random, time.Second, 4*time.Second, 12*time.Second))
+		if w.heal(i); !w.settle() {
+			return
+		}
+		w.users.hurry()
+		w.rest()
+	}
+	w.outlastAGap()
+}
+
 // stepAChainsClock is no incident, so the judges excuse nothing for it: the chain serves on, and keeps every promise.
 func (w *world) stepAChainsClock() {
 	for range 3 {
@@ -50,12 +73,7 @@ func (w *world) stepAHostsClock() {
 	for _, role := range []config.Role{config.Sequencer, config.Settlement, config.Gateway, config.Oracle} {
 		host = append(host, oneOf(w.random, w.of(role)...))
 	}
-	step := fault{"wrong clock", misled, func(w *world, i *incident) {
-		offset := w.drawLargeStep()
-		i.detail = " by " + offset.String()
-		i.setClocks(offset)
-	}}
-	i := w.inject(step, host)
+	i := w.inject(largeStep, host)
 	time.Sleep(oneOf(w.random, 3*time.Second, 8*time.Second))
 	if w.heal(i); w.settle() {
 		w.outlastAGap()

@@ -29,6 +29,7 @@ const (
 	cutPrecedesADeath     = 4016
 	chainsClockSteps      = 4100
 	hostsClockSteps       = 323
+	rolesClocksStep       = 4812
 )
 
 // pinned has a script for each bug that seeds have shown. Its faults are fixed, so no change of code reshuffles them.
@@ -53,13 +54,14 @@ var pinned = map[knownBug]script{
 	coldGatewayCollapses:  {"such a flood finds the gateway without connections", (*world).floodReadsWithoutConnections, true},
 	chainsClockSteps:      {"a chain's clock steps by up to a year", (*world).stepAChainsClock, true},
 	hostsClockSteps:       {"a host's clock steps by up to a year", (*world).stepAHostsClock, true},
+	rolesClocksStep:       {"the clocks of each role step by up to a year", (*world).stepEachRolesClocks, true},
 	slowAfterSettling:     {"all clocks go back", (*world).setClocksBack, true},
 }
 
 // pin replaces a seed's script. The seed still draws the network's shape and the requests.
 func (w *world) pin(bug knownBug) {
 	w.script, w.changesReplicas, w.isPinned = pinned[bug], false, true
-	if bug != chainIsCutOff {
+	if bug != chainIsCutOff && bug != rolesClocksStep {
 		w.standbys = 0
 	}
 }

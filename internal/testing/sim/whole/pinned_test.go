@@ -156,3 +156,8 @@ func TestAStepOfAChainsClockDisturbsNobody(t *testing.T) {
 func TestServiceIsNormalSoonAfterAHostsClockWasFarWrong(t *testing.T) {
 	passPinned(t, hostsClockSteps, 6, clockSteps)
 }
+
+// Guarantees: G29.
+func TestServiceIsNormalSoonAfterTheClocksOfAnyRoleWereFarWrong(t *testing.T) {
+	passPinned(t, rolesClocksStep, 9, clockSteps)
+}
