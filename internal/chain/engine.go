@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	"github.com/keelhaul/keelhaul/internal/chain/store"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
@@ -44,13 +45,18 @@ func keepArchive(n *node.Node, client *geth.Client) error {
 	return nil
 }
 
-// describeEngine adds an EVM chain's fields to those of /status, and reports whether the engine's disk has been sound.
+// describeEngine adds an EVM chain's fields to those of /status, and reports whether the engine is of this release, and its disk has been sound.
 func (p *process) describeEngine(fields map[string]any) (isSound bool) {
 	if p.engine == nil {
 		return true
 	}
 	condition := p.engine.Condition()
 	fields["archive"], fields["firstBlock"] = p.disk.IsArchive(), condition.Blocks
+	if p.engine.IsOutdated() {
+		fields["release"] = genesis.Release6 // So no upgrade is finished.
+		fields["problem"] = "its engine runs release 6, beside which no block or receipt can be read; restart the engine on this release"
+		return false
+	}
 	if condition.Damage == "" {
 		return true
 	}

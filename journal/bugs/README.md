@@ -1183,8 +1183,8 @@ The command removes the last three from a bug that is no longer open.
 | 4067 | [A request that gets `unauthorized_beneficiary` after a lost attempt stays unknown for ever](4067-refused-request-stays-unknown-for-ever.md) | fixed |
 | 4068 | [On a slow link, the stream of results never gives a result, nor an error](4068-results-stream-hangs-on-a-slow-link.md) | fixed |
 | 4069 | [On a host with 50 nodes or more, an EVM chain's engine gets the port of another node, and dies without naming the cause](4069-engine-gets-another-nodes-port.md) | fixed |
-| 4070 | [A busy EVM block does not wait for its legs, so a short outage breaks a promise](4070-a-busy-evm-block-does-not-wait.md) | open |
-| 4071 | [While the sequencers are away, a slow chain breaks receipts that were delivered](4071-a-slow-chain-seals-too-late.md) | open |
+| 4070 | [A busy EVM block does not wait for its legs, so a short outage breaks a promise](4070-a-busy-evm-block-does-not-wait.md) | fixed |
+| 4071 | [While the sequencers are away, a slow chain breaks receipts that were delivered](4071-a-slow-chain-seals-too-late.md) | fixed |
 | 4072 | [In overload, requests with `mustSucceed` were not shed, and almost none was served](4072-must-succeed-collapses-in-overload.md) | fixed |
 | 4073 | [After one chain breaks a full block of promises, the stream of verdicts stands still for all chains](4073-many-broken-promises-stall-the-verdicts.md) | fixed |
 | 4074 | [An override that is signed late ends a log that serves](4074-late-signature-overrides-a-serving-log.md) | fixed |
@@ -1199,7 +1199,7 @@ The command removes the last three from a bug that is no longer open.
 | 4083 | [At the early URL, ethers failed on the payment that followed an awaited receipt](4083-ethers-cannot-send-twice-at-the-early-url.md) | fixed |
 | 4084 | [A joined chain lacks a usual contract for good if somebody has sent 1 wei to its address](4084-one-wei-keeps-a-usual-contract-out.md) | fixed |
 | 4085 | [One wei at the address of Keelhaul's fee vault keeps a chain from ever joining](4085-one-wei-stops-the-import.md) | fixed |
-| 4086 | [Time runs backwards on a joined chain whose old blocks were ahead of the clock](4086-time-runs-backwards-on-a-joined-chain.md) | partly fixed |
+| 4086 | [Time runs backwards on a joined chain whose old blocks were ahead of the clock](4086-time-runs-backwards-on-a-joined-chain.md) | fixed |
 | 4087 | [No outsider can check the execution of a chain that has joined with a state](4087-nobody-can-check-a-joined-chain.md) | fixed |
 | 4088 | [A signer that has `eth_signTypedData` is never asked for it](4088-signer-is-never-asked-by-its-own-name.md) | fixed |
 | 4089 | [A pruned block of an EVM chain does not get the code 4444](4089-pruned-evm-block-lacks-4444.md) | fixed |
@@ -1315,6 +1315,10 @@ The command removes the last three from a bug that is no longer open.
 | 4732 | [Anyone who reaches a test network can kill its nodes](4732-anyone-can-kill-a-test-networks-nodes.md) | fixed |
 | 4733 | [A waiver needs no confirmation, and one that is left in a unit counts at every start](4733-a-waiver-needs-no-confirmation.md) | fixed |
 | 4734 | [By default, late claims lapse within minutes at full load](4734-late-claims-lapse-in-minutes.md) | fixed |
+| 4810 | [A damaged manifest leaves old values in an engine, and a seal makes one final](4810-a-damaged-manifest-leaves-old-values.md) | fixed |
+| 4811 | [Two missing tries make the library's workers race](4811-two-missing-tries-race-in-the-library.md) | fixed |
+| 4812 | [A wrong clock at settlement's leader dates the record](4812-settlements-clock-dates-a-payout-a-year-ahead.md) | fixed |
+| 4813 | [`finish-upgrade` and `status` pass an engine of release 6](4813-an-old-engine-passes-the-upgrade.md) | fixed |
 | 4900 | [A gateway's stop could cut off the longest call](4900-a-stop-cuts-off-the-longest-call.md) | fixed |
 
 <!-- end of generated -->

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -31,6 +33,26 @@ func (e *Engine) Condition() engineapi.Condition {
 	return *cmp.Or(e.condition.Load(), new(engineapi.Condition))
 }
 
+// IsOutdated reports whether the engine that has last answered is of release 6. It seals blocks, but serves no read of those.
+func (e *Engine) IsOutdated() bool { return e.isOutdated.Load() }
+
+// RefreshCondition asks the engine for what Condition and IsOutdated return.
+func (e *Engine) RefreshCondition(ctx context.Context) error {
+	var now engineapi.Condition
+	if err := e.Client.Call(ctx, &now, "eth_condition"); err != nil {
+		if answered, isAnswer := errors.AsType[*Error](err); isAnswer && answered.Code == jsonrpc.CodeNoMethod {
+			e.isOutdated.Store(true)
+		}
+		return err
+	}
+	if now.Damage != "" && now.Damage != e.Condition().Damage {
+		e.logger.Error("the engine's disk has failed a read", "error", now.Damage)
+	}
+	e.condition.Store(&now)
+	e.isOutdated.Store(false)
+	return nil
+}
+
 // tendDirectory notes the engine's condition, marks an archive's directory, and frees the databases that are no longer needed, until
 // ctx ends. Whatever fails is tried again.
 func (e *Engine) tendDirectory(ctx context.Context) {
@@ -38,14 +60,10 @@ func (e *Engine) tendDirectory(ctx context.Context) {
 	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, 2*pollInterval) {
 		final, _ := e.Disk.StateWanted()
 		hasCaughtUp := e.holdsState(ctx, final)
-		var now engineapi.Condition
-		if e.Client.Call(ctx, &now, "eth_condition") != nil {
+		if e.RefreshCondition(ctx) != nil {
 			continue
 		}
-		if now.Damage != "" && now.Damage != e.Condition().Damage {
-			e.logger.Error("the engine's disk has failed a read", "error", now.Damage)
-		}
-		e.condition.Store(&now)
+		now := e.Condition()
 		if e.Disk.IsArchive() && !e.Client.IsOfArchive() {
 			_ = disk.WriteFile(e.Client.archivePath(), func(io.Writer) error { return nil })
 		}

@@ -56,14 +56,15 @@ type Engine struct {
 	// These are apart from the feeder's link, so that no leg waits behind a whole block, or behind clients' reads.
 	seals, reads link
 
-	wanted    atomic.Pointer[engine.Order]
-	wake      chan struct{} // tells run that wanted has changed
-	finished  atomic.Pointer[finishedOrder]
-	failure   atomic.Pointer[error] // why the last attempt has failed, or nil
-	unfit     atomic.Pointer[error] // the result of the last look at the engine's head
-	progress  atomic.Pointer[engineapi.Progress]
-	condition atomic.Pointer[engineapi.Condition]
-	dueAt     atomic.Pointer[time.Time] // when an engine that works has ended the attempt that is under way, or nil
+	wanted     atomic.Pointer[engine.Order]
+	wake       chan struct{} // tells run that wanted has changed
+	finished   atomic.Pointer[finishedOrder]
+	failure    atomic.Pointer[error] // why the last attempt has failed, or nil
+	unfit      atomic.Pointer[error] // the result of the last look at the engine's head
+	progress   atomic.Pointer[engineapi.Progress]
+	condition  atomic.Pointer[engineapi.Condition]
+	isOutdated atomic.Bool
+	dueAt      atomic.Pointer[time.Time] // when an engine that works has ended the attempt that is under way, or nil
 }
 
 type finishedOrder struct {
