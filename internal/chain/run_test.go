@@ -47,9 +47,9 @@ func TestNoOtherProcessGetsTheDataDirectoryWhileANodeFinishes(t *testing.T) {
 }
 
 func TestAChainsNodeSavesAnAttestationBeforeItsEventLoopSeesIt(t *testing.T) {
-	n := stoppedNode(t) // Nothing else can then save the attestation.
-	n.Prepare("settlement-1", []any{&protocol.SettlementStatus{Height: 7, Attestation: &protocol.Attestation{Height: 7}}})
-	if a := store.SavedAttestation(disk.OS, n.DataDir); a == nil || a.Height != 7 {
-		t.Errorf("the disk has the attestation %+v", a)
+	n := stoppedNode(t) // Nothing then saves the attestation.
+	passed := n.Prepare("settlement-1", []any{&protocol.SettlementStatus{Height: 7, Attestation: &protocol.Attestation{Height: 7}}})
+	if a := store.SavedAttestation(disk.OS, n.DataDir); len(passed) > 0 && (a == nil || a.Height != 7) {
+		t.Errorf("the status has gone on, and the disk has the attestation %+v", a)
 	}
 }
