@@ -19,17 +19,18 @@ import (
 type importFlags struct {
 	Import           string      `and:"import" type:"existingfile" placeholder:"FILE" help:"With --evm: begin with the state in this output of geth dump."`
 	StateRoot        common.Hash `and:"import" placeholder:"HASH" help:"The stateRoot of the block after which --import was dumped."`
-	Timestamp        *uint64     `placeholder:"SECONDS" help:"With --import: the timestamp of that block. Needed if the chain lacks the contract of EIP-4788, which tells it."`
+	Timestamp        *uint64     `placeholder:"SECONDS" help:"With --import: the timestamp of that block. Needed if contracts read the time, and the chain lacks the contract of EIP-4788, which tells it."`
+	RestartNumbers   bool        `help:"With --import: go on although contracts read block.number, which starts at 0 again."`
 	ClearDelegations bool        `help:"With --import: remove the code that accounts have delegated by EIP-7702."`
 }
 
 // read returns the checked state, or nil if the chain brings none.
 func (f *importFlags) read(isEVM bool) (*moving.Import, error) {
 	switch {
-	case f.Import == "" && !f.ClearDelegations && f.Timestamp == nil:
+	case f.Import == "" && !f.ClearDelegations && !f.RestartNumbers && f.Timestamp == nil:
 		return nil, nil
 	case f.Import == "" || !isEVM:
-		return nil, errors.New("--import needs --evm, and --clear-delegations and --timestamp need --import")
+		return nil, errors.New("--import needs --evm, and --clear-delegations, --restart-numbers and --timestamp need --import")
 	}
 	file, err := os.Open(f.Import)
 	if err != nil {
@@ -44,8 +45,8 @@ func (f *importFlags) read(isEVM bool) (*moving.Import, error) {
 	if err == nil {
 		err = dump.Adapt(f.ClearDelegations)
 	}
-	if err == nil && dump.LastTime == 0 && f.Timestamp == nil {
-		err = errors.New("it does not tell the time of its block, so its contracts might see time go back; add --timestamp with that block's")
+	if err == nil {
+		err = f.checkWhatGoesBack(dump)
 	}
 	if errors.Is(err, evm.ErrDelegated) {
 		err = fmt.Errorf("%w; have its owner revoke that, or add --clear-delegations", err)
@@ -62,6 +63,26 @@ func (f *importFlags) read(isEVM bool) (*moving.Import, error) {
 		brought.LastTime = max(brought.LastTime, *f.Timestamp)
 	}
 	return brought, nil
+}
+
+// checkWhatGoesBack refuses a state with contracts that would see the time or the block's number go back unawares.
+func (f *importFlags) checkWhatGoesBack(dump *evm.Dump) error {
+	named := func(list []common.Address) string {
+		const most = 20
+		if len(list) > most {
+			return fmt.Sprintf("%v and %d more", list[:most], len(list)-most)
+		}
+		return fmt.Sprint(list)
+	}
+	var problems []error
+	if readers := dump.Readers[evm.ReadsTime]; len(readers) > 0 && dump.LastTime == 0 && f.Timestamp == nil {
+		problems = append(problems, fmt.Errorf("the contracts %s read the time, which must not go back; add --timestamp with that of the dump's block", named(readers)))
+	}
+	if readers := dump.Readers[evm.ReadsNumber]; len(readers) > 0 && !f.RestartNumbers {
+		problems = append(problems, fmt.Errorf("the contracts %s read block.number, which starts at 0 again, so what they have locked until some block "+
+			"would stay locked for longer; if none is harmed, add --restart-numbers", named(readers)))
+	}
+	return errors.Join(problems...)
 }
 
 // awaitTime waits until a new chain's first block would be later than a timestamp, or fails if that takes long.

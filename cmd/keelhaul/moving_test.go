@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -10,11 +11,18 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/chain/moving"
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestNoChainJoinsBeforeTheTimeOfItsLastBlock(t *testing.T) {
@@ -39,13 +47,24 @@ func TestNoChainLeavesWhileANodeHangs(t *testing.T) {
 	}
 }
 
+// importOf returns the flags that import one contract, from a chain without EIP-4788.
+func importOf(t *testing.T, code evm.Opcode) importFlags {
+	address := common.Address{1}
+	account := types.StateAccount{Nonce: 1, Balance: new(uint256.Int), Root: types.EmptyRootHash, CodeHash: crypto.Keccak256([]byte{byte(code)})}
+	encoded, err := rlp.EncodeToBytes(&account)
+	rulestest.Must(t, err)
+	onlyLeaf, err := rlp.EncodeToBytes([][]byte{append([]byte{0x20}, crypto.Keccak256(address[:])...), encoded})
+	rulestest.Must(t, err)
+	flags := importFlags{Import: filepath.Join(t.TempDir(), "dump"), StateRoot: crypto.Keccak256Hash(onlyLeaf)}
+	dump := fmt.Sprintf(`{"root":%q} {"address":%q,"nonce":1,"code":"0x%x"}`, flags.StateRoot.Hex(), address.Hex(), code)
+	rulestest.Must(t, os.WriteFile(flags.Import, []byte(dump), 0o644))
+	return flags
+}
+
 func TestNoStateIsImportedWithoutTheTimeOfItsLastBlock(t *testing.T) {
-	flags := importFlags{Import: filepath.Join(t.TempDir(), "dump"), StateRoot: types.EmptyRootHash}
-	if err := os.WriteFile(flags.Import, []byte(`{"root":"`+types.EmptyRootHash.Hex()+`"}`+"\n"), 0o644); err != nil {
-		t.Fatal(err)
-	}
+	flags := importOf(t, evm.ReadsTime)
 	if _, err := flags.read(true); err == nil || !strings.Contains(err.Error(), "--timestamp") {
-		t.Errorf("nothing tells whether the contracts will see time go back, and the import ends with %v", err)
+		t.Errorf("nothing tells whether the contract will see time go back, and the import ends with %v", err)
 	}
 	for _, timestamp := range []uint64{0, 1_800_000_000} {
 		flags.Timestamp = &timestamp
@@ -53,4 +72,23 @@ func TestNoStateIsImportedWithoutTheTimeOfItsLastBlock(t *testing.T) {
 			t.Errorf("with --timestamp %d, the import is %+v, %v", timestamp, brought, err)
 		}
 	}
+}
+
+func TestNoContractSeesItsBlockNumberGoBack(t *testing.T) {
+	flags := importOf(t, evm.ReadsNumber)
+	if _, err := flags.read(true); err == nil || !strings.Contains(err.Error(), common.Address{1}.Hex()) {
+		t.Errorf("the import does not name the contract, and ends with %v", err)
+	}
+	flags.RestartNumbers = true
+	brought, err := flags.read(true)
+	rulestest.Must(t, err)
+	knownbug.Expect(t, 4814, func() error {
+		g := rulestest.SmallGenesis()
+		g.Chains[0].UseEVM()
+		g.Chains[0].BroughtRoot = brought.Root
+		if protocol.StartHeader(g, 0).Number == 0 {
+			return errors.New("the chain starts at block 0, whatever its old number was")
+		}
+		return nil
+	})
 }

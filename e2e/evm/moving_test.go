@@ -68,8 +68,7 @@ func TestAChainJoinsAndLeavesWithItsState(t *testing.T) {
 	add := []string{"admin", "add-chain", "skerry", "--chain-id", "7007", "--evm", "--fee-recipient", team.address.Hex(), "--fee-share", "100"}
 	n.keelhaul("at most 50%", add...)
 	n.keelhaul("nothing was changed", append(add, "--import", dump, "--state-root", common.Hash{1}.Hex())...)
-	n.keelhaul("add --timestamp", append(add, "--import", dump, "--state-root", root.Hex())...)
-	n.keelhaul("", append(add, "--import", dump, "--state-root", root.Hex(), "--timestamp", "0")...)
+	n.keelhaul("", append(add, "--import", dump, "--state-root", root.Hex())...)
 	n.keelhaul("", "collateral", "deposit", "3", "--key", banker.hex, "--from", "tallis", "--surety", "skerry")
 	n.count(func() {})
 	n.wantThePastUnknown()

@@ -42,7 +42,7 @@ func startWithDump(t *testing.T, flags ...string) (n *tally, add []string) {
 		g.Chains = g.Chains[:1]
 		g.SlotMs, g.SettlementBlockMs, g.GraceBlocks = 1000, 250, 120
 	}})
-	return n, append([]string{"admin", "add-chain", "skerry", "--chain-id", "7007", "--evm", "--import", dump, "--state-root", root.Hex(), "--timestamp", "0"}, flags...)
+	return n, append([]string{"admin", "add-chain", "skerry", "--chain-id", "7007", "--evm", "--import", dump, "--state-root", root.Hex()}, flags...)
 }
 
 // awaitCopyAfter uses gas until the chain's node has a copy of a later state than a block's.

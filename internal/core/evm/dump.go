@@ -25,6 +25,8 @@ type Dump struct {
 	accounts map[common.Address]*dumpedAccount
 	// LastTime is the timestamp of the last block, if the contract of EIP-4788 has noted that, and otherwise 0.
 	LastTime uint64
+	// Readers has, for ReadsTime and ReadsNumber, the chain's own contracts that may run that instruction.
+	Readers map[Opcode][]common.Address
 	// Dropped is the ether that Adapt has found at the addresses which the network uses itself.
 	Dropped uint256.Int
 }
@@ -55,7 +57,7 @@ const maxBroughtNonce = 1<<63 - 1
 // ReadDump reads what `geth dump` has printed, and fails unless that is the whole state with a root. It calls progress with the
 // number of accounts so far.
 func ReadDump(in io.Reader, root common.Hash, progress func(accounts int)) (*Dump, error) {
-	lines, d := json.NewDecoder(in), &Dump{accounts: map[common.Address]*dumpedAccount{}}
+	lines, d := json.NewDecoder(in), &Dump{accounts: map[common.Address]*dumpedAccount{}, Readers: map[Opcode][]common.Address{}}
 	var first dumpLine
 	if err := lines.Decode(&first); err != nil || first.Root == (common.Hash{}) || first.Address != nil {
 		return nil, errors.New("it does not begin as the output of geth dump does")
@@ -75,6 +77,7 @@ func ReadDump(in io.Reader, root common.Hash, progress func(accounts int)) (*Dum
 			return nil, errors.New("an account has no address; " + advice)
 		}
 		d.add(&line)
+		d.noteReaders(*line.Address, line.Code)
 		progress(len(d.accounts))
 	}
 	if found := d.Root(); found != root {
@@ -147,9 +150,6 @@ func (d *Dump) Adapt(clearsDelegations bool) error {
 		if flaw := a.flaw(address); flaw != "" {
 			return fmt.Errorf("its account %s has %s", address, flaw)
 		}
-	}
-	calledByEthereum := []common.Address{
-		params.BeaconRootsAddress, params.HistoryStorageAddress, params.WithdrawalQueueAddress, params.ConsolidationQueueAddress,
 	}
 	for address, own := range systemAccounts(&genesis.Chain{GuardsVault: true}) {
 		balance, brought := uint256.MustFromBig(own.Balance), d.accounts[address]
