@@ -1096,7 +1096,7 @@ The command removes the last three from a bug that is no longer open.
 | 3302 | [A team cannot leave from a copy without the operator's directory](3302-a-team-cannot-leave-from-a-copy.md) | fixed |
 | 3303 | [The operator signs a team's surety without seeing its chain](3303-the-operator-signs-a-surety-for-a-hidden-chain.md) | open |
 | 3304 | [A look-up goes back to an older promise once the renewed leg has landed](3304-a-look-up-goes-back-to-an-older-promise.md) | fixed |
-| 3305 | [A chain that has rebuilt after a split calls two old blocks lost](3305-a-rebuilt-chain-calls-old-blocks-lost.md) | open |
+| 3305 | [A chain that has rebuilt after a split calls two old blocks lost](3305-a-rebuilt-chain-calls-old-blocks-lost.md) | fixed |
 | 3340 | [A follower that is short of cores makes a failover take seconds](3340-a-starved-follower-makes-a-failover-slow.md) | open |
 | 3341 | [A subscriber to `sequenced` got only about 25,000 promises a second](3341-a-subscriber-to-sequenced-falls-behind.md) | partly fixed |
 | 3360 | [In a slow moment, clients go back to a gateway that is still distant](3360-clients-go-back-to-a-distant-gateway.md) | fixed |
@@ -1320,6 +1320,7 @@ The command removes the last three from a bug that is no longer open.
 | 4812 | [A wrong clock at settlement's leader dates the record](4812-settlements-clock-dates-a-payout-a-year-ahead.md) | fixed |
 | 4813 | [`finish-upgrade` and `status` pass an engine of release 6](4813-an-old-engine-passes-the-upgrade.md) | fixed |
 | 4814 | [A joined chain's block numbers start at 0 again](4814-a-joined-chains-numbers-start-again.md) | open |
+| 4815 | [Each cut from settlement starts a twin's wait for a page anew](4815-each-cut-starts-a-twins-wait-anew.md) | fixed |
 | 4900 | [A gateway's stop could cut off the longest call](4900-a-stop-cuts-off-the-longest-call.md) | fixed |
 
 <!-- end of generated -->

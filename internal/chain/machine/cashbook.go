@@ -12,8 +12,10 @@ const mostPageWait = 5 * time.Second
 
 // booking says which payouts the disk's cashbook has.
 type booking struct {
-	count        func() uint64 // nil in a simulation
-	awaitedSince time.Time     // zero unless the next block has a payout that is not booked
+	count func() uint64 // nil in a simulation
+	// waited is how long the next block has waited for a page, as of lookedAt. That is zero unless it lacks one.
+	waited   time.Duration
+	lookedAt time.Time
 }
 
 // UseCashbook makes a new chain seal only as many payouts as count returns.
@@ -23,16 +25,17 @@ func (c *Chain) UseCashbook(count func() uint64) { c.booking.count = count }
 func (c *Chain) noteBooked() (mustWait bool) {
 	s, b := c.state, &c.booking
 	if c.readCashbook() {
-		b.awaitedSince = time.Time{}
+		b.waited, b.lookedAt = 0, time.Time{}
 		return false
 	}
 	// A node that is cut off from settlement gets no page, and makes no block final either. So that time does not count.
 	isCutOff := !c.finality.hearsLeader(c.tickedAt) && !c.finality.hearsRelay(c.tickedAt)
-	if b.awaitedSince.IsZero() || (isCutOff && c.HasTwin() && !c.mustSealForASuccessor()) {
-		b.awaitedSince = c.tickedAt
+	if isFree := isCutOff && c.HasTwin() && !c.mustSealForASuccessor(); !isFree && !b.lookedAt.IsZero() {
+		b.waited += c.tickedAt.Sub(b.lookedAt).Abs()
 	}
+	b.lookedAt = c.tickedAt
 	grace := time.Duration(int64(s.genesis.GraceBlocks)*s.genesis.SettlementBlockMs) * time.Millisecond
-	return (c.HasTwin() || s.Rules().IsEVM()) && c.tickedAt.Sub(b.awaitedSince).Abs() < min(mostPageWait, grace/4)
+	return (c.HasTwin() || s.Rules().IsEVM()) && b.waited < min(mostPageWait, grace/4)
 }
 
 // readCashbook tells the state how many payouts are booked by now, and reports whether those are all of the next block.

@@ -67,6 +67,16 @@ func TestATwinThatIsCutOffFromSettlementWaitsOnForAPage(t *testing.T) {
 	Want(t, "what is credited", r.gainOf(dave), 11)
 }
 
+// Guarantees: G26.
+func TestNoCutFromSettlementStartsTheWaitForAPageAnew(t *testing.T) {
+	r, _ := newBookingRig(t, true)
+	for range 3 {
+		r.runHearingSettlement(mostPageWait / 2)
+		r.Run(2 * protocol.RelayAfter)
+	}
+	Want(t, "the last block", r.sealed(), 1)
+}
+
 // An earlier process of the node may have given results of the next block, which saw the payout.
 func TestALoneNodeWithAnEVMWaitsForAPage(t *testing.T) {
 	for comes, credited := range map[bool]uint64{true: 1, false: 0} {
