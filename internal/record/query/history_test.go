@@ -220,10 +220,14 @@ func TestAPromiseKeepsItsVerdictWhenOnlyItsLegsBlockIsPruned(t *testing.T) {
 	g.AddStatement(g.Promise(1, 4, g.Leg(rulestest.Ferrow, 1, 1, 2)))
 	g.EndBlock()
 	q := readyServiceOf(t, g, 1)
-	for first := uint64(1); first == 1; first, _ = q.blocks.Range() {
+	for range 100 { // These are too few for the Store to prune by itself, which it does at no fixed moment.
 		g.Seal(rulestest.Quay, bytes.Repeat([]byte{9}, 50)...)
 		g.EndBlock()
 		must(t, q.store.Add(g.Blocks[g.Height-1]))
+	}
+	must(t, q.blocks.Prune(2, 0, 0))
+	if first, _ := q.blocks.Range(); first != 2 {
+		t.Fatalf("the record begins with block %d", first)
 	}
 	s := statementOf(t, serveIndexed(t, q), rulestest.Alice, time.Time{})
 	if !s.Pruned || len(s.Rows) != 3 || s.Rows[0].Status != client.Honored || s.Rows[1].Status != client.Broken {
