@@ -77,6 +77,8 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		s.settlement.HandleStatus(s.now, m)
 	case *protocol.NoStatus:
 		s.settlement.HandleNoStatus(s.now, from, m)
+	case *protocol.ReachedSettlement:
+		s.settlement.HandleReached(s.now)
 	case *protocol.RelayedSettlementStatus:
 		if slices.Contains(s.peers, from) {
 			s.settlement.KeepStatus(s.now, m.Status, now.Add(-time.Duration(m.AgeMs)*time.Millisecond))

@@ -80,6 +80,28 @@ func TestAFailoverOfSettlementClosesNoChain(t *testing.T) {
 	}
 }
 
+// Guarantees: G20, G52.
+func TestALeaderThatIsCutOffAloneClosesNoChain(t *testing.T) {
+	for _, isAlone := range []bool{true, false} {
+		c := newCluster(t)
+		leader, start, isCut := c.leader(), c.now, false
+		c.loses = func(sent envelope) bool {
+			if status, isStatus := sent.message.(*protocol.SettlementStatus); isStatus {
+				status.Height, status.Unheard = 2+uint64(c.now.Sub(start)/time.Second), 1
+			}
+			return isCut && sent.to == "settlement" && (!isAlone || sent.from == leader.name)
+		}
+		c.run(2300 * time.Millisecond)
+		hasClosed := false
+		for isCut = true; c.now.Sub(start) < 5*time.Second; c.step() {
+			hasClosed = hasClosed || leader.settlement.MayBeInOutage(c.now)
+		}
+		if hasClosed == isAlone {
+			t.Errorf("the leader is cut off alone: %t, and has closed the chains with a surety: %t", isAlone, hasClosed)
+		}
+	}
+}
+
 // Guarantees: G30.
 func TestAReplicaThatCatchesUpTakesThatForNoOutage(t *testing.T) {
 	c := newCluster(t)

@@ -1261,7 +1261,7 @@ The command removes the last three from a bug that is no longer open.
 | 4300 | [Once all replicas have restarted and pruned their logs, a witness of lost promises goes unheard](4300-a-late-witness-is-not-compared.md) | fixed |
 | 4301 | [A rollup's block that is damaged in every copy is gone, although its bytes survive](4301-a-rollups-damaged-block-is-not-mended.md) | fixed |
 | 4302 | [Where settlement's blocks are quick, a proof that takes eight of them never counts](4302-a-slow-proof-never-counts.md) | fixed |
-| 4303 | [A chain with a surety gets no promise in outages through which other chains serve](4303-a-surety-closes-its-chain-in-an-outage.md) | open |
+| 4303 | [A chain with a surety gets no promise in outages through which other chains serve](4303-a-surety-closes-its-chain-in-an-outage.md) | partly fixed |
 | 4304 | [On a starved host, settlement's nodes do not catch up in the test of wiped nodes](4304-settlement-falls-behind-on-a-starved-host.md) | fixed |
 | 4305 | [A scrape of a sequencer's metrics before its first tick panics](4305-a-scrape-before-the-first-tick-panics.md) | fixed |
 | 4306 | [A panic on the event loop's own goroutine hangs the node, and is never printed](4306-a-panic-hangs-the-node.md) | fixed |
@@ -1310,6 +1310,8 @@ The command removes the last three from a bug that is no longer open.
 | 4630 | [With a large ledger, an empty oracle never catches up](4630-a-large-ledger-keeps-an-empty-oracle-out.md) | fixed |
 | 4631 | [Every member and oracle writes the whole ledger every 15 s](4631-a-large-ledger-is-written-every-15-s.md) | fixed |
 | 4670 | [A block is not mended if many sectors of one log record each survive on only one disk](4670-many-sectors-that-each-survive-once.md) | open |
+| 4700 | [A test of a pruned block raced the store's pruning](4700-a-test-of-pruning-raced-the-store.md) | fixed |
+| 4701 | [A leader that alone lost settlement closed the chains with a surety](4701-a-leader-cut-off-alone-closes-a-chain.md) | fixed |
 | 4730 | [Nodes listen on every interface](4730-nodes-listen-on-every-interface.md) | fixed |
 | 4731 | [Public traffic is plain HTTP by default](4731-public-traffic-is-plain-by-default.md) | fixed |
 | 4732 | [Anyone who reaches a test network can kill its nodes](4732-anyone-can-kill-a-test-networks-nodes.md) | fixed |

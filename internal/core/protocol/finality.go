@@ -23,6 +23,7 @@ var finalityRoutes = []Route{
 	{15, RelayedSettlementStatus{}, replicated, []role.Role{role.Sequencer, role.Chain}},
 	{18, Relay{}, settlement, settlement},
 	{410, NoStatus{}, settlement, sequencer},
+	{470, ReachedSettlement{}, sequencer, sequencer},
 }
 
 // WantStatements asks for the promise log from a sequence number on. Settlement's leader sends it to each sequencer in
@@ -197,6 +198,10 @@ func (s *SettlementStatus) AskedAt(now time.Time) time.Time { return askedAt(now
 func askedAt(now time.Time, askedMs uint64) time.Time {
 	return now.Add(-now.Sub(time.UnixMilli(int64(askedMs))).Abs())
 }
+
+// ReachedSettlement tells the other sequencers that settlement has just answered the sender, while a chain has a surety. A leader
+// that is cut off alone then sees no outage coming (G20).
+type ReachedSettlement struct{}
 
 // RelayedSettlementStatus passes each new status on to the other sequencers, so that the leader needs no connection to
 // settlement (G20). It is also how a follower of settlement passes on its leader's status; see Relay.

@@ -23,12 +23,30 @@ const (
 type contact struct {
 	leaderAt time.Time
 	memberAt map[string]time.Time
+	// sharedAt is when it last told the other sequencers that it reaches settlement, and othersAt when one of those last said so.
+	sharedAt, othersAt time.Time
 }
+
+// shareContact tells the other sequencers of an answer that has just come, if this replica reaches settlement. It does so at most
+// once for each of its questions, and only while settlement counts outages.
+func (v *View) shareContact(now time.Time) {
+	if v.status == nil || v.status.Unheard == 0 || !v.contact.sharedAt.Before(v.askedAt) || v.reachedAt().Before(now) {
+		return
+	}
+	v.contact.sharedAt = now
+	for _, peer := range v.peers() {
+		v.sender.Send(peer, &protocol.ReachedSettlement{})
+	}
+}
+
+// HandleReached notes that another sequencer has just reached settlement.
+func (v *View) HandleReached(now time.Time) { v.contact.othersAt = now }
 
 // HandleNoStatus notes that a member is within reach.
 func (v *View) HandleNoStatus(now time.Time, member string, m *protocol.NoStatus) {
 	if now.Sub(m.AskedAt(now)) <= longestRoundTrip {
 		v.contact.memberAt[member] = now
+		v.shareContact(now)
 	}
 }
 
@@ -57,12 +75,12 @@ func (v *View) reachedAt() time.Time {
 // mayBeCut reports whether settlement is out of reach, and may have made a block that shows this to anybody.
 func (v *View) mayBeCut(now time.Time) bool {
 	nextBlockAt := v.statusAt.Add(time.Duration(v.network.Genesis.SettlementBlockMs) * time.Millisecond)
-	if now.Before(nextBlockAt.Add(-newsDelay)) {
+	if now.Before(nextBlockAt.Add(-newsDelay)) || now.Sub(v.contact.othersAt) <= longestSilence {
 		return false
 	}
 	reachedAt := v.reachedAt()
 	if isRelayed := v.heightSeenAt.Sub(reachedAt) > longestSilence; isRelayed && now.Before(nextBlockAt.Add(longestLateBlock)) {
-		return false // Another sequencer has reached settlement since (G20).
+		return false // Another sequencer has reached settlement since (G20). One of release 6 does not say so itself.
 	}
 	return now.Sub(reachedAt) > longestSilence
 }

@@ -114,6 +114,7 @@ func (v *View) HandleStatus(now time.Time, status *protocol.SettlementStatus) {
 	v.ShareStatus(now, status)
 	if now.Sub(status.AskedAt(now)) <= longestRoundTrip {
 		v.contact.leaderAt = now
+		v.shareContact(now)
 	}
 	if v.status == status {
 		v.directStatusAt = status.AskedAt(now)
