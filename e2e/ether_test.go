@@ -63,13 +63,16 @@ func TestAPublicNetworkNeitherMakesNorLosesEther(t *testing.T) {
 	succeeds(t, n.Args("admin add-chain skerry --chain-id 7007 --slot-ms 500 --host 127.0.0.1",
 		"--http-port", strconv.Itoa(port+48), "--peer-port", strconv.Itoa(port+98))...)
 	n.Stop("quay")
-	fails(t, "100 ether on quay would be lost", n.Args("admin remove-chain quay")...)
+	fails(t, "add --backup DIR", n.Args("admin remove-chain quay")...)
+	fails(t, "100 ether on quay would be lost", n.Args("admin remove-chain quay --no-backup")...)
 	n.Start()
 	equal(t, "Alice's ether on a new chain", onSkerry(), "0")
 	g = connect(t, g.url)
 	gift := alice.nextTx(quay)
 	g.promise(t, bundle(gift))
-	succeeds(t, n.Args("admin remove-chain quay")...)
+	afterQuay := filepath.Join(t.TempDir(), "backup")
+	succeeds(t, n.Args("admin remove-chain quay --backup", afterQuay)...)
+	check(t, expect(strings.Contains(n.Run("recover inspect", afterQuay), "record: blocks"), "remove-chain has made no backup"))
 	defer func() {
 		kept, _ := filepath.Glob(filepath.Join(devnet.DataDir(next, "*"), "copies", "quay"))
 		check(t, expect(len(kept) > 0, "no member has kept the blocks of the removed chain"))
@@ -132,7 +135,7 @@ func TestARemovalOutlivesTheRecordWhollyOrNotAtAll(t *testing.T) {
 	}
 	n.Start()
 	n.Run("backup --out", backup)
-	n.Run("admin remove-chain quay")
+	n.Run("admin remove-chain quay --no-backup")
 	n.Stop("quay")
 	succeeds(t, "payout", "--chain", "ferrow", "--amount", "60", "--key", key, "--url", url, "--wait")
 	n.Stop(n.Running()...)
@@ -149,6 +152,6 @@ func TestARemovalOutlivesTheRecordWhollyOrNotAtAll(t *testing.T) {
 	n.MoveTo(none)
 	n.Start()
 	wantEther(0, 100)
-	n.Run("admin remove-chain quay")
+	n.Run("admin remove-chain quay --no-backup")
 	wantEther(100, 100)
 }

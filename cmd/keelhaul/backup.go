@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/recovery"
 )
 
@@ -21,7 +23,14 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	noteChangedPauses(ctx, network)
+	overview := pollPauses(ctx, network)
+	if err := copyPauses(network, overview, c.Out); err != nil {
+		return fmt.Errorf("%s lacks the list of paused chains, so make another backup: %w", c.Out, err)
+	}
+	witnessRecord(ctx, network, overview)
+	if err := network.NoteSeen(config.Seen{BackupMs: overview.TimeMs}); err != nil {
+		fmt.Fprintf(os.Stderr, "%s was not updated: %v\n", config.SeenFile, err)
+	}
 	fmt.Printf("%s holds the record and every chain up to settlement block %d, %s.\n", c.Out, head.Height, head.Hash)
 	fmt.Println("No node starts on a backup. To use it, name it in keelhaul recover.")
 	return nil

@@ -305,6 +305,8 @@ type removeChainCmd struct {
 	Abandon          *etherAmount `placeholder:"ETHER" help:"The most ether that may end with the chain, because contracts hold it or no node of the chain is up (default: none)."`
 	AbandonContracts bool         `help:"Let an EVM chain's contracts end with it, with their tokens and all other state."`
 	KeepsState       bool         `help:"The chain goes on elsewhere with its balances, after keelhaul leave. So none moves to the ledger."`
+	Backup           string       `xor:"backup" type:"path" placeholder:"DIR" help:"Make a backup there once the chain has left. With --config, a public network needs this or --no-backup."`
+	NoBackup         bool         `xor:"backup" help:"Accept that a recovery from an earlier backup may have to pay the chain's last receipts, although they were honored."`
 	gatewayFlags
 }
 
@@ -318,6 +320,9 @@ func (c *removeChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	switch chain := s.chain(c.Name); {
 	case chain == nil || (chain.HasLeft() && len(nodes) == 0):
 		_, err = s.Current().OpenChain(c.Name)
+	case c.Backup == "" && !c.NoBackup && parent.Dir == "" && !s.Genesis.HasFreeEther():
+		err = errors.New("nothing was changed: once the chain's disk is gone, a recovery from an earlier backup may have to pay all its last " +
+			"receipts; add --backup DIR to make a new one when it has left, or else --no-backup")
 	case !chain.HasLeft():
 		err = c.closeAndEmpty(ctx, s)
 	}
@@ -326,6 +331,11 @@ func (c *removeChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	}
 	if err := s.awaitLeaving(ctx, c.Name); err != nil {
 		return err
+	}
+	if c.Backup != "" {
+		if err := (&backupCmd{configFlags{Config: s.Dir}, c.Backup}).Run(ctx); err != nil {
+			return fmt.Errorf("%s has left, but keep its disk until this command has made its backup: %w", c.Name, err)
+		}
 	}
 	for _, node := range slices.Backward(nodes) { // A standby goes before its chain's first node.
 		if parent.Dir != "" {

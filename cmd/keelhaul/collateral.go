@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/ops/operatorkey"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -129,31 +130,48 @@ type settlementFlags struct {
 // operatorTxFlags are the flags of every command that sends an operator transaction.
 type operatorTxFlags struct {
 	settlementFlags
-	Nonce *uint64 `placeholder:"N" help:"Repeat the operator transaction that had this nonce. The transaction takes effect at most once."`
-	Tag   uint64  `placeholder:"N" help:"With --nonce, the tag of the transaction to repeat. Without it, an equal transaction of another command counts as this one."`
+	Nonce  *uint64 `placeholder:"N" help:"Repeat the operator transaction that had this nonce. The transaction takes effect at most once."`
+	Tag    uint64  `placeholder:"N" xor:"tag" help:"With --nonce, the tag that the run to repeat has printed."`
+	AnyTag bool    `xor:"tag" help:"With --nonce, count an equal transaction of any command as this one, as after a run that has printed no tag."`
 }
+
+// untaggedRuns is the tag of the runs that have --nonce alone. They repeat each other, and no run that has drawn its own tag.
+const untaggedRuns = 1
 
 // record signs an operator transaction with the operator's key, and waits until the transaction is in the record.
 func (f *operatorTxFlags) record(ctx context.Context, s *settlementClient, tx *record.OperatorTx) (err error) {
-	if f.Tag != 0 && f.Nonce == nil {
-		return errors.New("--tag needs --nonce; give both as the failed command printed them")
+	if (f.Tag != 0 || f.AnyTag) && f.Nonce == nil {
+		return errors.New("--tag needs --nonce, and so does --any-tag; give them as the failed command printed them")
 	}
 	if f.Nonce != nil {
-		tx.Nonce, tx.Tag = *f.Nonce, f.Tag
-		err = s.sendSigned(ctx, tx)
+		if tx.Nonce, tx.Tag = *f.Nonce, f.Tag; f.Tag == 0 && !f.AnyTag {
+			tx.Tag = untaggedRuns
+		}
+		if err = s.sendSigned(ctx, tx); f.Tag == 0 && !f.AnyTag && errors.Is(err, refusal.NonceTooLow) {
+			return promisedError{fmt.Errorf("%w\nThis run has done nothing. If an earlier run of this command may have had that nonce, add the --tag "+
+				"that it printed, or else --any-tag. For a further transaction, leave out --nonce", err)}
+		}
 	} else {
 		err = s.sendNext(ctx, tx)
 	}
 	wasSigned := tx.Signature != [65]byte{}
 	if err != nil && wasSigned && jsonrpc.Inconclusive(err) {
 		return promisedError{fmt.Errorf("%w\nThe operator transaction may still take effect. To be sure that it does so once, "+
-			"repeat this command with --nonce %d --tag %d", err, tx.Nonce, tx.Tag)}
+			"repeat this command with %s", err, flagsToRepeat(tx))}
 	}
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Operator transaction %d is in the record.\n", tx.Nonce)
 	return nil
+}
+
+// flagsToRepeat returns the flags with which a command signs the same operator transaction again.
+func flagsToRepeat(tx *record.OperatorTx) string {
+	if tx.Tag == 0 {
+		return fmt.Sprintf("--nonce %d --any-tag", tx.Nonce)
+	}
+	return repeatFlags(tx.Nonce, tx.Tag)
 }
 
 // send calls record, and shows the result.
@@ -238,7 +256,7 @@ var errNotSent = errors.New("the signed order was not sent")
 func (s *settlementClient) sendSigned(ctx context.Context, tx *record.OperatorTx) error {
 	var before collateral
 	if err := s.call(ctx, &before, "keelhaul_collateral"); err != nil {
-		return promisedError{fmt.Errorf("%w\nThis run has sent nothing. An earlier one may have, so go on only with --nonce %d --tag %d", err, tx.Nonce, tx.Tag)}
+		return promisedError{fmt.Errorf("%w\nThis run has sent nothing. An earlier one may have, so go on only with %s", err, flagsToRepeat(tx))}
 	}
 	return s.sendAfter(ctx, &before, tx)
 }

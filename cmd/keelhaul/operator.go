@@ -105,7 +105,7 @@ type setOperatorCmd struct {
 }
 
 func (c *setOperatorCmd) Run(ctx context.Context, parent *adminCmd) error {
-	flags := operatorTxFlags{settlementFlags{configFlags{Config: parent.configDir()}}, c.Nonce, c.Tag}
+	flags := operatorTxFlags{settlementFlags{configFlags{Config: parent.configDir()}}, c.Nonce, c.Tag, c.Nonce != nil && c.Tag == 0} // Any run that names this key will do.
 	s, err := flags.connect()
 	if err != nil {
 		return err

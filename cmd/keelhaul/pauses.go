@@ -16,7 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/admin"
 )
 
-// No backup holds the pauses, so a recovery takes them from the operator's notes. Only this file writes those. The
+// The record does not hold the pauses, so a recovery takes them from the notes of the operator and of backups. Only this file writes those. The
 // sequencers talk to no tool of a release before 5, which would write none, and finish-upgrade notes what such a tool has
 // left. Where an outcome is unknown the note says paused, since a chain that is wrongly open can cost penalties.
 
@@ -50,11 +50,15 @@ func (c *pauseCmd) Run(ctx context.Context, parent *adminCmd, command *kong.Cont
 		}
 		return nil
 	})
-	if err == nil {
-		note(network, noteOrder)
-		fmt.Printf("Promises on %s are %sd.\n", c.Chain, verb)
+	if err != nil {
+		return err
 	}
-	return err
+	fmt.Printf("Promises on %s are %sd.\n", c.Chain, verb)
+	if err := network.Note(noteOrder); err != nil {
+		return fmt.Errorf("a recovery may undo that, since %s was not updated: %w; mend that and repeat this command, or make a backup",
+			config.NotesFile, err)
+	}
+	return nil
 }
 
 // notePauses brings the notes in line with the pauses that the sequencers show, which may have been ordered by an earlier
@@ -78,17 +82,24 @@ func pollPauses(ctx context.Context, network *config.Network) *monitor.Overview 
 	return overview
 }
 
-// noteChangedPauses notes what the nodes say of the pauses now. It writes the notes only if they change.
-func noteChangedPauses(ctx context.Context, network *config.Network) {
-	overview := pollPauses(ctx, network)
-	if notes, err := network.ReadNotes(disk.OS); err == nil && notePauses(notes, overview) {
+// copyPauses writes the pauses into a backup, and into the operator's notes if those lack any.
+func copyPauses(network *config.Network, overview *monitor.Overview, backup string) error {
+	notes, err := network.ReadNotes(disk.OS)
+	if err != nil {
+		notes = &config.Notes{Pauses: map[string]config.PauseNote{}}
+	}
+	if notePauses(notes, overview) {
 		if err := network.Note(func(n *config.Notes) { notePauses(n, overview) }); err != nil {
-			fmt.Fprintf(os.Stderr, "%s was not updated, so a recovery may not know which chains are paused: %v\n", config.NotesFile, err)
+			fmt.Fprintf(os.Stderr, "%s was not updated, so only this backup knows which chains are paused: %v\n", config.NotesFile, err)
 		}
 	}
+	if len(notes.Pauses) == 0 {
+		return nil
+	}
+	return (&config.Network{Dir: backup}).Note(func(n *config.Notes) { n.Pauses = notes.Pauses })
 }
 
-// noteAllPauses is noteChangedPauses, but fails unless a leader has named the pauses and the notes have them.
+// noteAllPauses fails unless a leader has named the pauses, and the notes have them.
 func noteAllPauses(ctx context.Context, network *config.Network) error {
 	for began := time.Now(); ctx.Err() == nil && time.Since(began) < leaderPatience; rpcclient.Sleep(ctx, 100*time.Millisecond) {
 		if overview := pollPauses(ctx, network); overview.Leader != "" {

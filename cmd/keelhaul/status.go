@@ -38,6 +38,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+	witnessRecord(ctx, network, overview)
 	if c.JSON {
 		err = printJSON(overview)
 	} else {

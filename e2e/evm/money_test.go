@@ -66,7 +66,7 @@ func TestEtherMovesBetweenTheLedgerAndBothKindsOfChain(t *testing.T) {
 
 	keelhaul("has 0 ether on tallis", "collateral", "deposit", "1", "--from", "tallis")
 	keelhaul("", "collateral", "deposit", "2", "--key", banker.hex, "--from", "quay")
-	keelhaul("", "collateral", "deposit", "2", "--nonce", "0")
+	keelhaul("", "collateral", "deposit", "2", "--nonce", "0", "--any-tag")
 	keelhaul("", "collateral", "deposit", "3", "--key", banker.hex, "--surety", "quay")
 
 	hidden := promise.Promise{Sequence: 1e9, Beneficiary: user.address, Penalty: *genesis.Ether(1), Deadline: 1e6}

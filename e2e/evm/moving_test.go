@@ -252,5 +252,10 @@ func (n *tally) goOnAlone(out string) string {
 		}
 		return fmt.Errorf("the count is %s after %d calls", count, n.calls+1)
 	})
+	var head struct{ Miner common.Address }
+	must(t, call(&head, "eth_getBlockByNumber", "latest", false))
+	if head.Miner == common.HexToAddress("0x71562b71999873DB5b286dF957af199Ec94617F7") {
+		t.Error("the fees go to geth's public key for developers")
+	}
 	return "http://" + address
 }

@@ -56,7 +56,7 @@ func (l *life) deposit() {
 }
 
 func (l *life) removeChain(name string) {
-	l.Run("admin remove-chain", name)
+	l.Run("admin remove-chain", name, "--no-backup")
 	l.Stop(name)
 	l.chains = slices.DeleteFunc(l.chains, func(chain string) bool { return chain == name })
 	for a, wei := range l.balances {

@@ -3,7 +3,9 @@ package recovery
 import (
 	"crypto/ecdsa"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/manifest"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/settlement"
@@ -151,6 +154,37 @@ func TestAKeyThatWasGivenUpHasALimitUntilItIsRegistered(t *testing.T) {
 		w.paidFor(successor, rulestest.UnlistedKey, 1_000_000)
 		if successor.Ledger.Debt.IsZero() == isRegistered {
 			t.Errorf("with %+v, the debt is %s", notes, successor.Ledger.Debt.Dec())
+		}
+	}
+}
+
+func (w *world) putSeen(dir string, block uint64) {
+	text, err := json.Marshal(config.Seen{Genesis: w.network().Genesis.Hash(), Block: block})
+	w.must(err)
+	w.must(writeFile(w.fs, w.path(dir, config.SeenFile), text))
+}
+
+func TestASuccessorKeepsAPauseThatOnlyABackupOrAnotherDirectoryKnows(t *testing.T) {
+	for name, put := range map[string]func(w *world, dir string){
+		"a backup": func(w *world, dir string) {
+			w.must(manifest.Of(w.network(), config.Node{Role: backupRole}).Write(w.fs, dir))
+		},
+		"another directory": func(w *world, dir string) {
+			for _, file := range []string{config.GenesisFile, config.TopologyFile} {
+				w.must(writeFile(w.fs, filepath.Join(dir, file), w.read(configDir, file)))
+			}
+		},
+	} {
+		w := newWorld(t, members...)
+		w.putRecord(height, "oracle")
+		w.putFerrow(height)
+		w.putNotes(config.Notes{Pauses: map[string]config.PauseNote{"ferrow": {TimeMs: w.Config.TimeMs}}})
+		text, err := json.Marshal(config.Notes{Pauses: map[string]config.PauseNote{"ferrow": {Paused: true, TimeMs: w.Config.TimeMs + 5000}}})
+		w.must(errors.Join(err, disk.MakeDir(w.fs, w.path("other"))))
+		put(w, w.path("other"))
+		w.must(writeFile(w.fs, w.path("other", config.NotesFile), text))
+		if paused := w.plan(consent).next.Genesis.Succession.Paused; len(paused) != 1 {
+			t.Errorf("with %s, the successor pauses %v", name, paused)
 		}
 	}
 }

@@ -212,6 +212,9 @@ func (p *Plan) checkRecord() {
 	if highest := m.highestSeen(); highest > m.state.Height {
 		p.doubtEnd("block %d was final, but the surviving record ends with block %d", highest, m.state.Height)
 	}
+	if hash, isKnown := m.hashOf(m.seen.Block); m.seen.Block > m.state.Height || (m.seen.Block > 0 && isKnown && hash != m.seen.Hash) {
+		p.doubtEnd("%s has seen a final block %d that the surviving record lacks", config.SeenFile, m.seen.Block)
+	}
 	if m.hasSuccessor {
 		p.undoesFinality = true
 		p.obstacle("a successor has taken this network's place; if anything of it is left, recover with its configuration")
@@ -423,6 +426,11 @@ func (p *Plan) String() string {
 	case Successor:
 		fmt.Fprintf(&text, "Plan: a successor network, with another genesis and new signing keys.\n"+
 			"It inherits the record up to block %d, %s.\n", state.Height, state.Hash)
+	}
+	if last, _, _ := p.record.read(p.record.state.Height); last != nil {
+		madeAt := time.UnixMilli(int64(last.TimeMs))
+		fmt.Fprintf(&text, "That block is from %s, %s ago. If the network served after that, these disks and anchors are old ones.\n",
+			madeAt.UTC().Format(time.RFC3339), p.choices.Now.Sub(madeAt).Round(time.Second))
 	}
 	list("Nothing of this network was found in:", p.record.fruitless)
 	list("Left out, since they belong to another network, which may be a successor of this one:", p.record.foreign)

@@ -56,6 +56,11 @@ func TestTheGenesisStaysOnlyIfTheRecordIsProvablyWhole(t *testing.T) {
 			w.putAnchorsAt(10, members...)
 			w.putRecord(11, "oracle")
 		}, Choices{}, Successor, "the anchors have gone back too"},
+		"everything went back but the operator's directory": {func(w *world) {
+			w.putRecord(10, members...)
+			w.putAnchorsAt(10, members...)
+			w.putSeen(configDir, 15)
+		}, Choices{}, Successor, "seen.json has seen a final block 15"},
 		"the anchors are gone": {func(w *world) {
 			w.putRecord(height, members...)
 		}, Choices{}, Successor, "only 0 of 3"},

@@ -60,6 +60,7 @@ type Survey struct {
 	DataDirs []string
 
 	notes    *config.Notes
+	seen     config.Seen
 	records  []*verdictstore.Copy
 	archives []archive.File
 	logs     []memberLog
@@ -122,6 +123,9 @@ func Inspect(sources Sources) (*Survey, error) {
 		imports:  map[string]string{},
 	}
 	s.listImports(sources.Network.Dir)
+	if err := s.adoptNotes(sources.Network.Dir); err != nil {
+		return nil, err
+	}
 	for _, dir := range sources.Without {
 		if _, err := s.FS.ReadDir(dir); err != nil {
 			return nil, err
@@ -202,7 +206,9 @@ func (s *Survey) search(dir string, depth int) error {
 		return errors.Join(s.openDataDir(dir, owner), s.searchWithin(dir, owner.Role, depth))
 	}
 	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == config.TopologyFile }) {
-		s.listImports(dir)
+		if s.listImports(dir); s.hasOwnGenesis(dir) {
+			s.adoptOthersNotes(dir)
+		}
 	}
 	if isEngine, err := s.listEngine(dir); isEngine || err != nil {
 		return err
@@ -277,6 +283,7 @@ func (s *Survey) openDataDir(dir string, owner manifest.Manifest) error {
 		return errors.Join(err, s.openRecord(dir, owner))
 	case backupRole:
 		s.listImports(dir)
+		s.adoptOthersNotes(dir)
 		return errors.Join(s.openRecord(dir, owner), s.listCopies(dir, 0))
 	case config.Settlement:
 		return errors.Join(s.openRecord(dir, owner), s.readLog(dir, owner), s.readPages(dir), s.listCopies(dir, 0))

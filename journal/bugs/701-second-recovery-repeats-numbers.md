@@ -23,3 +23,6 @@
   second run that it is not the first, which must go on under the same genesis. So both draw from one range, and their numbers meet
   by chance: about once in 7 if each gave receipts for an hour at full load, or once in 4,000 if the clock was behind. That is a rollback of
   every disk and every anchor, as in bug 418.
+- **Checked again:** A review proposed a random offset within the second's numbers. That is the offset above, and the chances are given with it. A wider range
+  would lower them, but no finite one ends them, and it would put some later recoveries below earlier ones. If the second run reads the first one's `seen.json`,
+  it makes a successor instead ([bug 4735](4735-nothing-outside-the-snapshots-is-a-witness.md)).

@@ -13,6 +13,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ethereum/go-ethereum/accounts/keystore"
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -44,6 +47,8 @@ type Departure struct {
 
 // A Result describes the new directory.
 type Result struct {
+	// FeeRecipient is the account to which geth --dev pays fees. Its key is in the directory.
+	FeeRecipient common.Address
 	// First is its first block with receipts and logs, and Last the chain's last block in the network. Some more lead to Head.
 	First, Last promise.BlockNumber
 	Head        geth.BlockID
@@ -72,6 +77,9 @@ func (d *Departure) Run(ctx context.Context) (result Result, err error) {
 	for _, own := range []string{engineapi.LegsSocket, engineapi.StateSocket, engineapi.JWTFile} {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(engineDir, own)))
 	}
+	if err == nil {
+		result.FeeRecipient, err = drawDevKey(engineDir)
+	}
 	if err == nil && d.Confirm != nil {
 		err = d.Confirm(ctx)
 	}
@@ -82,6 +90,23 @@ func (d *Departure) Run(ctx context.Context) (result Result, err error) {
 		return result, err
 	}
 	return result, disk.OS.SyncDir(filepath.Dir(d.Out))
+}
+
+// drawDevKey gives geth --dev a key of its own, without a password. It would otherwise pay all fees to a key that everybody knows.
+func drawDevKey(dir string) (common.Address, error) {
+	keys := filepath.Join(dir, "keystore")
+	if err := os.RemoveAll(keys); err != nil { // The engine has none.
+		return common.Address{}, err
+	}
+	account, err := keystore.StoreKey(keys, "", keystore.LightScryptN, keystore.LightScryptP)
+	if err != nil {
+		return common.Address{}, err
+	}
+	file, err := os.Open(account.URL.Path)
+	if err != nil {
+		return common.Address{}, err
+	}
+	return account.Address, errors.Join(file.Sync(), file.Close(), disk.OS.SyncDir(keys), disk.OS.SyncDir(dir))
 }
 
 // execute runs an engine in a new directory, until that has all blocks and those that end the chain's time in the network.

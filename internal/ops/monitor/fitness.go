@@ -97,11 +97,11 @@ func (v *survey) check(r Reliance, needed map[string]uint64) error {
 	rest := *v
 	rest.nodes = slices.DeleteFunc(slices.Clone(v.nodes), func(n config.Node) bool { return n.Name == r.Leaving })
 	var objections []string
-	fit := 0
+	fit, ready := 0, 0
 	for _, name := range r.Nodes {
 		defects := []string{name + " is not ready"}
 		if i := slices.IndexFunc(rest.nodes, func(n config.Node) bool { return n.Name == name }); i >= 0 && v.statuses[name].Ready {
-			defects = rest.defects(rest.nodes[i], needed)
+			defects, ready = rest.defects(rest.nodes[i], needed), ready+1
 		}
 		if objections = append(objections, defects...); len(defects) == 0 {
 			fit++
@@ -110,7 +110,18 @@ func (v *survey) check(r Reliance, needed map[string]uint64) error {
 	if fit >= r.Needed {
 		return nil
 	}
-	return fmt.Errorf("%s; see keelhaul status", strings.Join(objections, "; "))
+	return &UnfitError{objections, ready >= r.Needed}
+}
+
+// An UnfitError says why some nodes cannot be relied on.
+type UnfitError struct {
+	objections []string
+	// AreReady says that enough of them are ready, and have another defect.
+	AreReady bool
+}
+
+func (e *UnfitError) Error() string {
+	return strings.Join(e.objections, "; ") + "; see keelhaul status"
 }
 
 // fitnessPatience is how long nodes get to reach the blocks that have only just become final.

@@ -109,7 +109,11 @@ func (g *Group) awaitReady(ctx context.Context, node config.Node) error {
 	for seenAt := time.Now(); ctx.Err() == nil; rpcclient.Sleep(ctx, pollInterval) {
 		switch state := g.monitor.StateOf(ctx, node); {
 		case state == monitor.Ready:
-			return g.monitor.CheckFit(ctx, monitor.Reliance{Nodes: []string{node.Name}, Needed: 1})
+			err := g.monitor.CheckFit(ctx, monitor.Reliance{Nodes: []string{node.Name}, Needed: 1})
+			if unfit, isUnfit := errors.AsType[*monitor.UnfitError](err); !isUnfit || unfit.AreReady {
+				return err
+			}
+			seenAt = time.Now() // It has fallen behind again, as in a stall of its disk.
 		case state == monitor.NotReady:
 			seenAt = time.Now()
 		case time.Since(seenAt) > absenceLimit:

@@ -53,13 +53,13 @@ var (
 		files(Remade, "geth/*", "keystore", "jwt.hex", "*.ipc", "geth.toml"),
 	)
 
-	Backup = slices.Concat(manifest, verdictstore, copies.In("copies/*"), files(Salvaged, "genesis.json", "inheritance.bin", "imports"))
+	Backup = slices.Concat(manifest, verdictstore, copies.In("copies/*"), files(Salvaged, "genesis.json", "inheritance.bin", "imports", "notes.json"))
 
 	// Configuration may also hold files of the operator's own, which a recovery carries too.
 	Configuration = slices.Concat(
 		public(files(Salvaged, "genesis.json", "network.toml", "chains.json", "inheritance.bin")),
 		public(files(Carried, "*.crt", "*.archive")),
-		files(Carried, "keys", "imports", "notes.json", "orders.json", "joining-*"),
+		files(Carried, "keys", "imports", "notes.json", "orders.json", "seen.json", "joining-*"),
 		files(Remade, "shipped", "*.recovering", "*.before-recovery-*"),
 	)
 )

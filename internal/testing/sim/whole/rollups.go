@@ -136,7 +136,7 @@ func (w *world) removeChainBy(run func(arguments ...string)) {
 	name := oneOf(w.random, w.of(config.ChainRole)...).ChainName()
 	leaving := w.nodes.where(func(n *node) bool { return n.ChainName() == name })
 	w.leavingID = leaving[0].chainID()
-	run("admin", "remove-chain", name)
+	run("admin", "remove-chain", name, "--no-backup")
 	w.nodes, w.departed = w.nodes.without(leaving), leaving
 	for _, n := range leaving {
 		n.hold()
