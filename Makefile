@@ -53,7 +53,7 @@ soak: build
 # side, unless the machine has fewer than eight cores. `make test LANES=units` runs only one. See journal/ci.md.
 STAGE_1 = build cores cores-race lint
 STAGE_2 = whole
-STAGE_3 = units gateway engine
+STAGE_3 = units gateway engine purego no-avx512 no-avx
 STAGE_4 = networks overload
 LANES = $(STAGE_1) $(STAGE_2) $(STAGE_3) $(STAGE_4)
 RESULTS = run/test
@@ -114,6 +114,17 @@ SLOWEST_UNITS = sequencer recovery gateway settlement sequencer/admission record
 lane-units:
 	$(FEW_CORES) $(GO_TEST) -race -p $$(( ($(CORES) + 2) / 3 )) $(wildcard $(SLOWEST_UNITS:%=./internal/%)) \
 		$$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)|/$(MODEL)')
+
+# These run the packages with assembly as on other processors, and as built without it.
+ASSEMBLY = ./internal/platform/batchcrypto/... ./internal/platform/fasthex ./promise ./internal/core/ethtx
+lane-purego:
+	GOMAXPROCS=2 $(GO_TEST) -tags purego $(ASSEMBLY)
+
+lane-no-avx512:
+	GOMAXPROCS=2 $(GO_TEST) -exec 'env GODEBUG=cpu.avx512f=off' $(ASSEMBLY)
+
+lane-no-avx:
+	GOMAXPROCS=2 $(GO_TEST) -exec 'env GODEBUG=cpu.avx512f=off,cpu.avx2=off,cpu.avx=off' $(ASSEMBLY)
 
 lane-engine:
 	$(FEW_CORES) $(GOTESTSUM) --raw-command -- go -C engine test -json -count=1 -timeout $(TIMEOUT) -race ./...

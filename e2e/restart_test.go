@@ -62,3 +62,31 @@ func TestNoSingleDeadNodeKeepsANetworkFromStarting(t *testing.T) {
 	serves()
 	inOrder(t, receipts)
 }
+
+// Guarantees: G22.
+func TestARestartDoesWithoutTheHostThatHasHalfOfTheChains(t *testing.T) {
+	t.Parallel()
+	dir, port := harness.Reserve(t)
+	n, alice := harness.ByHand(t, dir), new(gateway).newAccount()
+	const three = "127.0.0.1,127.0.0.2,127.0.0.3"
+	succeeds(t, "init", "--dir", devnet.ConfigDir(dir), "--port", strconv.Itoa(port), "--gateways", "127.0.0.2", "--chains", three,
+		"--sequencers", three, "--settlement", three, "--oracles", "127.0.0.1,127.0.0.2", "--alloc", alice.address.Hex()+"=100",
+		"--chain", "quay:7002:500", "--chain", "ferrow:7001:500", "--chain", "tallis:7003:500", "--chain", "brindle:7004:500")
+	network := n.Config()
+	var lost []string
+	for _, node := range network.Nodes {
+		if node.Host() == "127.0.0.1" {
+			lost = append(lost, node.Name)
+		}
+	}
+	url := network.Of(config.Gateway)[0].URL()
+	for _, absent := range [][]string{nil, lost} {
+		n.StartWithout(absent...)
+		harness.Eventually(t, "Ferrow answers reads", func() error {
+			return jsonrpc.Call(t.Context(), url+"/chain/ferrow", nil, "eth_getTransactionCount", alice.address, "latest")
+		})
+		alice.gateway = connect(t, url)
+		alice.gateway.checkHonored(t, alice.gateway.awaitAnswer(t, bundle(alice.nextTx(ferrow)), noRefusal))
+		n.Kill(n.Running()...)
+	}
+}

@@ -84,7 +84,7 @@ func (w *witnesses) nodes() []witness.Node {
 	for _, chain := range w.chains() {
 		nodes = append(nodes, witness.Nodes(voting.ChainNode, w.topology.WitnessesOfChain(chain)...)...)
 	}
-	return nodes
+	return witness.Place(nodes, w.topology)
 }
 
 // chains returns the record's running chains, and those of the topology whose addition the record may have lost.

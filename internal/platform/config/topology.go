@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"reflect"
 	"slices"
 	"strings"
@@ -152,6 +153,8 @@ type Topology struct {
 	// which the disks of an earlier one cannot join. A later recovery's sequence numbers start above it. Never change
 	// it by hand.
 	SettlementGroup uint64 `toml:"settlement_group,omitzero"`
+	// Proxies has the addresses of the reverse proxies, whose X-Forwarded-For says to which client the limits apply.
+	Proxies []netip.Addr `toml:"proxies,omitempty"`
 	// FaultKey, if it is set, must be shown by each request to a test network's /fault.
 	FaultKey string `toml:"fault_key,omitempty"`
 	// Founders has the result of FoundersOf for each role whose replicas have changed. Never change it by hand.

@@ -39,8 +39,11 @@ type Remains struct {
 }
 
 // Matches reports whether some bytes have the record's checksum.
-func (r *Remains) Matches(record []byte) bool {
-	return crc32.Update(r.Seed, castagnoli, record) == r.Sum
+func (r *Remains) Matches(record []byte) bool { return r.Mismatch(record) == 0 }
+
+// Mismatch returns the bits in which the CRC of some bytes differs from the record's.
+func (r *Remains) Mismatch(record []byte) uint32 {
+	return crc32.Update(r.Seed, castagnoli, record) ^ r.Sum
 }
 
 // MayHaveLength reports whether the record can have had that length.

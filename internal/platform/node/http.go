@@ -39,6 +39,7 @@ func (n *Node) newPortGuard() *ratelimit.PortGuard {
 	scheduler := fairqueue.NewScheduler(publicCores(n.Role))
 	if n.Role == config.Gateway {
 		guard := ratelimit.NewGatewayGuard(limits, n.Net.APIKeys)
+		guard.TrustProxies(n.Net.Proxies)
 		if inForce := guard.Connections().Capacity; inForce < limits.Connections {
 			n.Logger.Warn("memory_mib or the limit on open files allows fewer connections than tuning.limits.connections",
 				"allowed", inForce)
@@ -52,6 +53,7 @@ func (n *Node) newPortGuard() *ratelimit.PortGuard {
 	limits.AddressRate = limits.NodeRate
 	limits.Connections = min(limits.Connections, maxConnectionsOffGateway)
 	guard := ratelimit.NewPortGuard(limits, nil)
+	guard.TrustProxies(n.Net.Proxies)
 	guard.Schedule(scheduler)
 	if n.identity != nil {
 		guard.AcceptNodes(n.Node, n.identity)

@@ -57,6 +57,8 @@ type Client struct {
 	number uint64
 	// principal is the principal of the client's API key or node, or else of its address.
 	principal *principal
+	// addressKey is that of the connection, or of the client that a proxy has named.
+	addressKey [16]byte
 	// flow is the place of the client in fair queues.
 	flow fairqueue.Flow
 	// key is nil if the client has no API key.
@@ -80,7 +82,7 @@ type Client struct {
 
 func (g *PortGuard) newClient(conn *conn, principal *principal, memory *pool) *Client {
 	return &Client{
-		guard: g, conn: conn, principal: principal, flow: flowOf(principal, conn), number: g.clients.Add(1),
+		guard: g, conn: conn, principal: principal, addressKey: conn.addressKey, flow: flowOf(principal, conn), number: g.clients.Add(1),
 		memory: holding{pool: memory, principal: principal, conn: conn},
 	}
 }
@@ -123,7 +125,7 @@ func (c *Client) Identity() (principal uint32, number uint64) {
 	case c.key != nil:
 		return c.key.checksum, c.number
 	}
-	return crc32.ChecksumIEEE(c.conn.addressKey[:]), c.number
+	return crc32.ChecksumIEEE(c.addressKey[:]), c.number
 }
 
 // Connection returns a context that ends when the client's connection is closed or has failed.

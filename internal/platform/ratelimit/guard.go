@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,8 @@ type PortGuard struct {
 	nodeMemory      *pool // bytes held for other nodes' own requests
 	reserve         reserve
 
+	// proxies has the addresses of TrustProxies.
+	proxies []netip.Addr
 	// nodes is nil unless AcceptNodes has been called.
 	nodes *nodePort
 
@@ -153,8 +156,11 @@ func (l listener) Accept() (net.Conn, error) {
 func (l listener) takeSlot(raw *net.TCPConn) *conn {
 	g := l.guard
 	now := time.Now()
-	c := &conn{Conn: poll.NewConn(raw), guard: g, addressKey: addressKey(raw.RemoteAddr().(*net.TCPAddr).IP)}
-	c.address = g.addresses.slot(c.addressKey)
+	ip := raw.RemoteAddr().(*net.TCPAddr).IP
+	c := &conn{Conn: poll.NewConn(raw), guard: g, addressKey: addressKey(ip), isProxy: g.isProxy(ip)}
+	if c.address = g.addresses.slot(c.addressKey); c.isProxy {
+		c.address = new(principal)
+	}
 	if l.limitDials && !c.address.dials.take(now, 1, g.limits.AddressConnections) {
 		return nil
 	}
@@ -214,8 +220,9 @@ type conn struct {
 	*poll.Conn
 	guard      *PortGuard
 	addressKey [16]byte
-	// address is the principal of the remote address.
+	// address is the principal of the remote address. Each connection of a listed proxy has one of its own.
 	address *principal
+	isProxy bool
 	// slot is the connection's holding in the pool of clients' connections. nodeSlot replaces it, and gets its
 	// principal, once the connection is known to be another node's.
 	slot, nodeSlot holding
@@ -390,8 +397,9 @@ func (g *PortGuard) publicClient(r *http.Request, conn *conn) (c *Client, ok boo
 			return c, true
 		}
 	}
-	c = g.newClient(conn, conn.address, g.memory)
-	c.rate = g.limits.AddressRate
+	key, address := g.addressOf(r, conn)
+	c = g.newClient(conn, address, g.memory)
+	c.addressKey, c.rate = key, g.limits.AddressRate
 	return c, !hasKey
 }
 

@@ -31,7 +31,7 @@ func (c *Client) name() string {
 	if c.key != nil {
 		return "key " + c.key.id
 	}
-	return hex.EncodeToString(c.conn.addressKey[:])
+	return hex.EncodeToString(c.addressKey[:])
 }
 
 // nodeClient returns the client of a request that comes from another node, or nil.

@@ -40,7 +40,10 @@ func (l *Log) Mend(ctx context.Context, number uint64, peers []Peer) []byte {
 			return err
 		})
 	}
-	return Combine(copies, own.Matches, int(own.ToPage))
+	if record := Combine(copies, own.Matches, int(own.ToPage)); record != nil {
+		return record
+	}
+	return Solve(copies, own.Mismatch, int(own.ToPage))
 }
 
 // Combine returns the record that matches, from damaged copies of one length, or nil. It lets the copies vote. A lost sector

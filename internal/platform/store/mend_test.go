@@ -3,10 +3,12 @@ package store
 import (
 	"bytes"
 	"errors"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
@@ -104,15 +106,30 @@ func TestTheSearchAmongCopiesIsBoundedAndReturnsOnlyAMatch(t *testing.T) {
 	}
 }
 
-func TestARecordIsMendedIfDozensOfItsSectorsEachSurviveOnce(t *testing.T) {
-	source, record := rand.NewChaCha8([32]byte{}), make([]byte, 24*sectorBytes)
+// mendsAlternatingDamage reports whether a record is mended, of which each sector is garbled in one of two copies.
+func mendsAlternatingDamage(seed byte, sectors, sector int) bool {
+	source, record := rand.NewChaCha8([32]byte{seed}), make([]byte, sectors*sector)
 	_, _ = source.Read(record)
 	copies, random := [][]byte{slices.Clone(record), slices.Clone(record)}, rand.New(source)
-	for at := 0; at < len(record); at += sectorBytes {
-		_, _ = source.Read(copies[random.IntN(2)][at : at+sectorBytes])
+	for at := 0; at < len(record); at += sector {
+		_, _ = source.Read(copies[random.IntN(2)][at : at+sector])
 	}
+	remains := disk.Remains{Sum: crc32.Checksum(record, crc32.MakeTable(crc32.Castagnoli))}
+	return bytes.Equal(Solve(copies, remains.Mismatch, 0), record)
+}
+
+// Guarantees: G23.
+func TestARecordIsMendedIfDozensOfItsSectorsEachSurviveOnce(t *testing.T) {
+	for seed := range byte(50) {
+		if !mendsAlternatingDamage(seed, 24, sectorBytes) || !mendsAlternatingDamage(seed, 24, pageBytes) {
+			t.Errorf("seed %d: the record is gone, although each of its bytes is on some disk", seed)
+		}
+	}
+}
+
+func TestARecordIsMendedIfMoreOfItsSectorsSurviveOnceThanItsChecksumHasBits(t *testing.T) {
 	knownbug.Expect(t, 4670, func() error {
-		if Combine(copies, func(b []byte) bool { return bytes.Equal(b, record) }, 0) == nil {
+		if !mendsAlternatingDamage(0, 64, sectorBytes) {
 			return errors.New("the record is gone, although each of its bytes is on some disk")
 		}
 		return nil

@@ -46,14 +46,20 @@ type choice struct {
 	startCost, endCost int
 }
 
-// splice returns the record that matches, from copies whose damage overlaps, or nil.
-func splice(copies [][]byte, matches func([]byte) bool, pageStarts []int) []byte {
-	s := splicer{copies: copies, matches: matches, record: slices.Clone(copies[0])}
+func newSplicer(copies [][]byte, matches func([]byte) bool) *splicer {
+	s := &splicer{copies: copies, matches: matches, record: slices.Clone(copies[0])}
 	for _, c := range copies {
 		s.isBlank = append(s.isBlank, blanks(c))
 	}
+	return s
+}
+
+// splice returns the record that matches, from copies whose damage overlaps, or nil.
+func splice(copies [][]byte, matches func([]byte) bool, pageStarts []int) []byte {
+	s := newSplicer(copies, matches)
 	isSettled := s.settle()
 	s.findGaps(isSettled)
+	s.doubtEdges()
 	for _, edges := range [][]int{pageStarts, s.edgesOfDamage(isSettled)} {
 		for _, size := range []int{pageBytes, sectorBytes} {
 			if s.setCuts(edges, size); s.search() {
@@ -137,6 +143,9 @@ func (s *splicer) findGaps(isSettled []bool) {
 	for i := range s.gaps {
 		s.addChoices(&s.gaps[i])
 	}
+}
+
+func (s *splicer) doubtEdges() {
 	settled := slices.Clone(s.record)
 	for _, g := range slices.Clone(s.gaps) {
 		s.doubt(settled, g.start-1)

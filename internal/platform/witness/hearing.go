@@ -14,12 +14,14 @@
 package witness
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog/voting"
 )
@@ -38,12 +40,23 @@ func Block(height uint64) Point { return Point{Index: height} }
 type Node struct {
 	Name string
 	Kind voting.WitnessKind
+	// Place is that of voting.Witness.
+	Place string
+}
+
+// Place gives the nodes their places, and returns them.
+func Place(nodes []Node, topology *config.Topology) []Node {
+	for i := range nodes {
+		listed, _ := topology.Node(nodes[i].Name)
+		nodes[i].Place = cmp.Or(topology.Zones[listed.Host()], listed.Host())
+	}
+	return nodes
 }
 
 // Nodes returns the witnesses of one kind that have those names.
 func Nodes(kind voting.WitnessKind, names ...string) (nodes []Node) {
 	for _, name := range names {
-		nodes = append(nodes, Node{name, kind})
+		nodes = append(nodes, Node{Name: name, Kind: kind})
 	}
 	return nodes
 }
@@ -193,7 +206,7 @@ func (h *Hearing) Judge(end Point, isNew bool) (v Verdict) {
 	for _, n := range nodes {
 		claim, hasAnswered := h.claims[n.Name]
 		v.Witnesses = append(v.Witnesses, voting.Witness{
-			Kind: n.Kind, Voice: genesis.ChainNameOfNode(n.Name),
+			Kind: n.Kind, Voice: genesis.ChainNameOfNode(n.Name), Place: n.Place,
 			HasAnswered: hasAnswered || h.waived[n.Name], KnowsMore: end.Before(claim) && !h.waived[n.Name],
 		})
 	}

@@ -190,6 +190,9 @@ func mendRecord(r *disk.Remains, others []Remains) []byte {
 	for more := 1; more <= len(choices); more++ {
 		try([][]byte{own}, choices, more)
 	}
+	if record == nil {
+		record = store.Solve(likeliest, r.Mismatch, int(r.ToPage))
+	}
 	return record
 }
 

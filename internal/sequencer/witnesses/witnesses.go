@@ -101,7 +101,7 @@ func (w *Guard) nodes() []witness.Node {
 	for _, c := range w.network.Current().Running { // The log may have lost the entry that added a chain.
 		nodes = append(nodes, witness.Nodes(voting.ChainNode, w.topology().WitnessesOfChain(c.Name)...)...)
 	}
-	return nodes
+	return witness.Place(nodes, w.topology())
 }
 
 // isUpgraded reports whether every node is of release 6.

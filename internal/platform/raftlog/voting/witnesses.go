@@ -20,6 +20,8 @@ type Witness struct {
 	Kind WitnessKind
 	// Voice names the oracle or the chain.
 	Voice string
+	// Place names the node's zone, or else its host. It is empty if that is unknown.
+	Place string
 	// HasAnswered says that the node has answered a question that was asked after every consenting voter had started, or
 	// that the operator has waived it.
 	HasAnswered bool
@@ -48,7 +50,34 @@ func mostAgree(witnesses []Witness) bool {
 }
 
 // VoicesLacking returns how many more voices must agree.
-func VoicesLacking(witnesses []Witness) int { return voicesLacking(witnesses, VoicesNeeded) }
+func VoicesLacking(witnesses []Witness) int {
+	half := func(chains, oracles int) int { return (chains + oracles + 1) / 2 }
+	if voicesLacking(witnesses, half) == 0 && lacksOnePlace(witnesses) {
+		return 0
+	}
+	return voicesLacking(witnesses, VoicesNeeded)
+}
+
+// lacksOnePlace reports whether the voices that do not agree are all in one place, and the others in several. That breaks a tie.
+// Half of the voices include one of any majority, and two such halves always share a voice.
+func lacksOnePlace(witnesses []Witness) bool {
+	places := map[bool]map[string]bool{true: {}, false: {}} // by whether the voice agrees
+	for _, w := range witnesses {
+		if w.Kind != OwnNode {
+			places[w.voiceAgrees(witnesses)][w.Place] = true
+		}
+	}
+	return len(places[false]) == 1 && !places[false][""] && len(places[true]) > 1
+}
+
+func (w Witness) sharesVoice(other Witness) bool {
+	return other.Kind == w.Kind && other.Voice == w.Voice
+}
+
+// voiceAgrees reports whether any node with the voice of w agrees.
+func (w Witness) voiceAgrees(witnesses []Witness) bool {
+	return slices.ContainsFunc(witnesses, func(other Witness) bool { return w.sharesVoice(other) && other.agrees() })
+}
 
 // VoicesLackingToFound is VoicesLacking for voters that are all empty. No anchor speaks for them, so they do without half of
 // the voices only if that is a single one.
@@ -60,12 +89,11 @@ func voicesLacking(witnesses []Witness, needed func(chains, oracles int) int) in
 	var voices [ChainNode + 1]int
 	agreeing := 0
 	for i, w := range witnesses {
-		sharesVoice := func(other Witness) bool { return other.Kind == w.Kind && other.Voice == w.Voice }
-		if w.Kind == OwnNode || slices.ContainsFunc(witnesses[:i], sharesVoice) {
+		if w.Kind == OwnNode || slices.ContainsFunc(witnesses[:i], w.sharesVoice) {
 			continue
 		}
 		voices[w.Kind]++
-		if slices.ContainsFunc(witnesses, func(other Witness) bool { return sharesVoice(other) && other.agrees() }) {
+		if w.voiceAgrees(witnesses) {
 			agreeing++
 		}
 	}

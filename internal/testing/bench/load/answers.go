@@ -133,8 +133,8 @@ func (k *checker) read(a *answer) bool {
 func (k *checker) checkReceipts() {
 	k.checkSignatures()
 	for i, proofErr := range promise.VerifyProofs(k.receipts) {
-		r := k.requests[i]
-		k.recordReceipt(r.request, &k.receipts[i], cmp.Or(proofErr, k.signatures[signedBatchOf(&k.receipts[i])]))
+		r, receipt := k.requests[i], &k.receipts[i]
+		k.recordReceipt(r.request, receipt, cmp.Or(proofErr, k.signatures[signedBatchOf(receipt)], k.checkByLibrary(receipt)))
 		if r.Kind == workload.Valid && r.Outcome == history.Promised {
 			r.client.promised.Store(r.request)
 		}

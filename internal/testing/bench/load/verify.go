@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math/big"
@@ -168,13 +169,29 @@ func (k *checker) checkSignatures() {
 	}
 }
 
+// checkByLibrary checks the first receipt of each batch again, with go-ethereum's hash and signature recovery. The quicker checks
+// share their assembly with the nodes, so a mistake in that would pass them.
+func (k *checker) checkByLibrary(r *promise.Receipt) error {
+	if r.Promise.Sequence != r.Batch.FirstSequence {
+		return nil
+	}
+	signer, err := k.domain.Signer(r.Batch, r.Signature)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(r.VerifyProof(), k.checkIsSigner(r.Batch, signer))
+}
+
 func (g *Generator) checkSigner(batch promise.Batch, found *secp256k1.Recovery) error {
 	const requireLowS = true
 	r, s := new(big.Int).SetBytes(found.Signature[:32]), new(big.Int).SetBytes(found.Signature[32:64])
 	if !found.Valid || !crypto.ValidateSignatureValues(found.Signature[64], r, s, requireLowS) {
 		return fmt.Errorf("the batch from sequence %d has a malformed signature", batch.FirstSequence)
 	}
-	signer := common.BytesToAddress(crypto.Keccak256(found.Key[:]))
+	return g.checkIsSigner(batch, common.BytesToAddress(crypto.Keccak256(found.Key[:])))
+}
+
+func (g *Generator) checkIsSigner(batch promise.Batch, signer common.Address) error {
 	if !slices.Contains(g.run.Genesis.Signers, signer) && !g.addedSigners.has(g.gateways, signer) {
 		return fmt.Errorf("the batch from sequence %d is signed by %s, who is no signer", batch.FirstSequence, signer)
 	}
