@@ -87,7 +87,7 @@ func TestTheNotesHaveEveryPauseThatMayBeInForceAndNoOther(t *testing.T) {
 	mend := breakNotes(t, dir)
 	fails(t, "quay stays paused", admin("resume", "quay")...)
 	fails(t, "a recovery may undo that", admin("pause", "tallis")...)
-	fails(t, "tallis is paused", "status", "--dir", dir) // An emergency must not wait for the operator's disk.
+	fails(t, "tallis is paused", "status", "--config", dir) // An emergency must not wait for the operator's disk.
 	mend()
 	succeeds(t, admin("resume", "quay")...)
 	succeeds(t, admin("resume", "tallis")...)
