@@ -69,9 +69,9 @@ func TestARestartDoesWithoutTheHostThatHasHalfOfTheChains(t *testing.T) {
 	dir, port := harness.Reserve(t)
 	n, alice := harness.ByHand(t, dir), new(gateway).newAccount()
 	const three = "127.0.0.1,127.0.0.2,127.0.0.3"
-	succeeds(t, "init", "--dir", devnet.ConfigDir(dir), "--port", strconv.Itoa(port), "--gateways", "127.0.0.2", "--chains", three,
+	succeeds(t, "init", "--dir", devnet.ConfigDir(dir), "--port", strconv.Itoa(port), "--gateways", "127.0.0.2", "--chains", "127.0.0.2,127.0.0.1,127.0.0.3,127.0.0.1",
 		"--sequencers", three, "--settlement", three, "--oracles", "127.0.0.1,127.0.0.2", "--alloc", alice.address.Hex()+"=100",
-		"--chain", "quay:7002:500", "--chain", "ferrow:7001:500", "--chain", "tallis:7003:500", "--chain", "brindle:7004:500")
+		"--chain", "ferrow:7001:500", "--chain", "quay:7002:500", "--chain", "tallis:7003:500", "--chain", "brindle:7004:500")
 	network := n.Config()
 	var lost []string
 	for _, node := range network.Nodes {

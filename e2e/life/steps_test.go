@@ -56,7 +56,11 @@ func (l *life) deposit() {
 }
 
 func (l *life) removeChain(name string) {
-	l.Run("admin remove-chain", name, "--no-backup")
+	if l.Binary == harness.Binary {
+		l.Run("admin remove-chain", name, "--backup", filepath.Join(l.t.TempDir(), "backup"))
+	} else {
+		l.Run("admin remove-chain", name)
+	}
 	l.Stop(name)
 	l.chains = slices.DeleteFunc(l.chains, func(chain string) bool { return chain == name })
 	for a, wei := range l.balances {

@@ -50,6 +50,8 @@ type backup struct {
 	members []string
 	// passedOver is how many of the last members were not ready when the record was copied.
 	passedOver int
+	// reached is the last copied block that was made before beganMs. Later ones come all the time, and so show no progress.
+	reached, beganMs uint64
 }
 
 // Backup writes all that is final into the empty directory dir: the record, and each chain's accounts and retained
@@ -66,12 +68,10 @@ func Backup(ctx context.Context, network *config.Network, dir string) (head *ver
 	}
 	defer lock.Close()
 	b := &backup{network: network, dir: dir, fetch: peers.Fetch, members: network.Names(config.Settlement)}
-	head, err = b.attempt(ctx)
-	for attempts := 1; err != nil && ctx.Err() == nil && attempts < backupAttempts; attempts++ {
-		rpcclient.Sleep(ctx, retryPause)
-		b.beginWith(1 % len(b.members)) // The first member's copies may be stale all the same.
+	err = b.retry(ctx, func() (err error) {
 		head, err = b.attempt(ctx)
-	}
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("the backup is incomplete; run the same command again: %w", err)
 	}
@@ -82,6 +82,24 @@ func Backup(ctx context.Context, network *config.Network, dir string) (head *ver
 	}
 	// The genesis comes last, and marks the backup as complete.
 	return head, writeFile(disk.OS, filepath.Join(dir, config.GenesisFile), network.GenesisText())
+}
+
+// retry repeats an attempt until it succeeds, or has failed backupAttempts times since the record last got further. A member finds
+// a damaged block only as it sends it, and then repairs it. So each such block may cost an attempt.
+func (b *backup) retry(ctx context.Context, attempt func() error) error {
+	b.beganMs = uint64(time.Now().UnixMilli())
+	for failures := 1; ; failures++ {
+		before := b.reached
+		err := attempt()
+		if b.reached > before {
+			failures = 1
+		}
+		if err == nil || ctx.Err() != nil || failures == backupAttempts {
+			return err
+		}
+		rpcclient.Sleep(ctx, retryPause)
+		b.beginWith(1 % len(b.members)) // The first member's copies may be stale all the same.
+	}
 }
 
 // claimForBackup locks a directory that is empty, or holds an incomplete backup of this network.
@@ -179,6 +197,10 @@ func fromAnyMember(members []string, try func(member string) error) error {
 func (b *backup) copyRecord(ctx context.Context) error {
 	return fromAnyMember(b.members, func(member string) error {
 		header, err := b.record.Pull(ctx, verdictstore.HTTPSource(b.network, member), chunkTimeout)
+		_, last := b.record.Blocks().Range()
+		if timeMs, err := b.record.Blocks().TimeOf(last); err == nil && timeMs < b.beganMs {
+			b.reached = max(b.reached, last)
+		}
 		if err == nil && !header.Ready {
 			return errors.New("it is not ready")
 		} else if err == nil {

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -71,4 +72,35 @@ func TestABackupTakesItsCopiesFromAMemberThatIsReady(t *testing.T) {
 	b.record, err = verdictstore.Open(t.Context(), network, "", b.dir, slog.New(slog.DiscardHandler))
 	w.must(err)
 	w.must(errors.Join(b.copyRecord(t.Context()), b.copyAccounts(t.Context(), 0), b.record.Close()))
+}
+
+// Guarantees: G23.
+func TestABackupGoesOnWhileTheMembersRepairWhatItRunsInto(t *testing.T) {
+	t.Parallel()
+	const damagedBlocks = backupAttempts + 1
+	w := newWorld(t, members[0])
+	network, store := w.network(), storetest.FilledStore(t, w.Game, 1024, w.Height)
+	mux := http.NewServeMux()
+	store.ServeRecord(mux, network, func() bool { return true })
+	var requests atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		whole := httptest.NewRecorder()
+		mux.ServeHTTP(whole, r)
+		if requests.Add(1) <= damagedBlocks {
+			whole.Body.Truncate(whole.Body.Len() / 4)
+		}
+		_, _ = whole.Body.WriteTo(out)
+	}))
+	defer server.Close()
+	for i := range network.Nodes {
+		network.Nodes[i].HTTP = server.Listener.Addr().String()
+	}
+	b := &backup{network: network, dir: t.TempDir(), members: members[:1]}
+	var err error
+	b.record, err = verdictstore.Open(t.Context(), network, "", b.dir, slog.New(slog.DiscardHandler))
+	w.must(err)
+	defer b.record.Close()
+	if err := b.retry(t.Context(), func() error { return b.copyRecord(t.Context()) }); err != nil || b.record.Head().Height != w.Height {
+		t.Errorf("the backup ends at block %d, with %v", b.record.Head().Height, err)
+	}
 }

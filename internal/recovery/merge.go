@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
@@ -126,6 +128,7 @@ func (s *Survey) merge(ctx context.Context) (best *mergedRecord, err error) {
 			}
 		}
 	}
+	var bestStart *rules.State
 	for _, start := range s.checkpoints() {
 		m, err := s.mergeFrom(ctx, start, math.MaxUint64)
 		if errors.Is(err, errNeedsHole) { // That has left the state half changed.
@@ -135,13 +138,41 @@ func (s *Survey) merge(ctx context.Context) (best *mergedRecord, err error) {
 			return nil, err
 		}
 		if best == nil || m.state.Height > best.state.Height || (m.state.Height == best.state.Height && m.holes() == 0) {
-			best = m
+			best, bestStart = m, start
 		}
 		if best.holes() == 0 {
 			break
 		}
 	}
-	return best, nil
+	return best, s.checkCheckpoint(ctx, bestStart)
+}
+
+// maxRejudged bounds the blocks that are judged again to check a checkpoint. That takes minutes at full load.
+const maxRejudged = 4096
+
+// checkCheckpoint fails if another disk's checkpoint, and the blocks since, give another state than start. No hash covers a
+// checkpoint, so one member could otherwise write itself any balance. Older releases kept less in theirs.
+func (s *Survey) checkCheckpoint(ctx context.Context, start *rules.State) error {
+	own := slices.IndexFunc(s.records, func(c *verdictstore.Copy) bool { return c.Saved == start })
+	if own < 0 {
+		return nil
+	}
+	others := slices.DeleteFunc(slices.Clone(s.records), func(c *verdictstore.Copy) bool {
+		return c.Saved == nil || c.Saved == start || c.Saved.Height > start.Height || c.Saved.Height+maxRejudged < start.Height ||
+			c.Saved.Release() < genesis.Release6
+	})
+	slices.SortStableFunc(others, func(a, b *verdictstore.Copy) int { return cmp.Compare(b.Saved.Height, a.Saved.Height) })
+	for _, other := range others {
+		switch m, err := s.mergeFrom(ctx, other.Saved, start.Height); {
+		case errors.Is(err, errNeedsHole) || (err == nil && m.state.Height < start.Height):
+		case err != nil || bytes.Equal(m.state.Checkpoint(), start.Checkpoint()):
+			return err
+		default:
+			return fmt.Errorf("%s and %s give different ledgers at block %d, so one has a false checkpoint; leave each out in turn "+
+				"with --without, and keep the one that agrees with the other disks", s.records[own].Dir, other.Dir, start.Height)
+		}
+	}
+	return nil
 }
 
 // mergeFrom judges the blocks that follow a checkpoint, as far as they go, but not beyond last.

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"errors"
 	"net"
 	"os"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestALinkDialsAMovedNodeAlthoughItsOldProcessRuns(t *testing.T) {
@@ -38,6 +36,15 @@ func TestALinkDialsAMovedNodeAlthoughItsOldProcessRuns(t *testing.T) {
 }
 
 func TestOnlyTheOldProcessOfAMovedNodeGivesWay(t *testing.T) {
+	testOnlyTheOldProcessGivesWay(t, "replica", "sequencer")
+}
+
+func TestOnlyTheOldProcessOfAMovedChainGivesWay(t *testing.T) {
+	testOnlyTheOldProcessGivesWay(t, string(config.ChainRole), "sequencer", "replica")
+}
+
+// testOnlyTheOldProcessGivesWay moves a node, beside two sequencers of three or its one living peer.
+func testOnlyTheOldProcessGivesWay(t *testing.T, moved string, peers ...string) {
 	t.Parallel()
 	check := func(err error) {
 		t.Helper()
@@ -50,13 +57,22 @@ func TestOnlyTheOldProcessOfAMovedNodeGivesWay(t *testing.T) {
 		check(err)
 		return listener
 	}
-	ofPeer, ofOld, ofSuccessor := listen(), listen(), listen()
-	original := createNetwork(t, ofPeer.Addr().String())
-	start := func(name string, own, ofReplica net.Listener) (*Transport, <-chan error) {
+	ofPeers, ofOld, ofSuccessor := map[string]net.Listener{}, listen(), listen()
+	for _, name := range peers {
+		ofPeers[name] = listen()
+	}
+	original := createNetwork(t, ofPeers["sequencer"].Addr().String())
+	start := func(name string, own, ofMoved net.Listener) (*Transport, <-chan error) {
 		dir := t.TempDir()
 		check(os.CopyFS(dir, os.DirFS(original.Dir)))
 		check(config.EditTopology(dir, func(n *config.Network) error {
-			n.Nodes[slices.IndexFunc(n.Nodes, func(n config.Node) bool { return n.Name == "replica" })].Peer = ofReplica.Addr().String()
+			for i, node := range n.Nodes {
+				if node.Name == moved {
+					n.Nodes[i].Peer = ofMoved.Addr().String()
+				} else if listener := ofPeers[node.Name]; listener != nil {
+					n.Nodes[i].Peer = listener.Addr().String()
+				}
+			}
 			return nil
 		}))
 		network, err := config.Load(dir)
@@ -67,9 +83,12 @@ func TestOnlyTheOldProcessOfAMovedNodeGivesWay(t *testing.T) {
 		return process, ended
 	}
 	// The third sequencer is down, and nobody hears anybody.
-	_, peerEnded := start("sequencer", ofPeer, ofSuccessor)
-	successor, successorEnded := start("replica", ofSuccessor, ofSuccessor)
-	old, oldEnded := start("replica", ofOld, ofOld)
+	var peerEnded <-chan error
+	for _, name := range peers {
+		_, peerEnded = start(name, ofPeers[name], ofSuccessor)
+	}
+	successor, successorEnded := start(moved, ofSuccessor, ofSuccessor)
+	old, oldEnded := start(moved, ofOld, ofOld)
 	select {
 	case err := <-oldEnded:
 		if _, refused := old.linkTo("sequencer").dialUnlessDisplaced(); err == nil || refused == nil {
@@ -85,19 +104,4 @@ func TestOnlyTheOldProcessOfAMovedNodeGivesWay(t *testing.T) {
 	if successor.isDisplaced.Load() {
 		t.Error("the successor dials nobody")
 	}
-}
-
-func TestTheNodeOfAChainWatchesForItsSuccessor(t *testing.T) {
-	t.Parallel()
-	node := newTransport(t, createNetwork(t, "127.0.0.1:1"), string(config.ChainRole))
-	ended := make(chan error, 1)
-	go func() { ended <- node.AwaitDisplacement() }()
-	knownbug.Expect(t, 2166, func() error {
-		select {
-		case <-ended:
-			return errors.New("it has stopped watching at once")
-		case <-time.After(time.Minute):
-			return nil
-		}
-	})
 }

@@ -14,7 +14,7 @@ import (
 
 // Links are one-way, so no message reaches the old process of a replica that has moved, while each of its dials ends a
 // connection of its successor. So a replica that hears few of its peers asks the others where they dial it, and asks
-// who listens there. It gives way only to a process that runs at that moment, and has a certificate with its name.
+// who listens there. A chain's node asks the sequencers. It gives way only to a process that runs at that moment, and has a certificate with its name.
 
 const (
 	// addressTransfer names the transfer that returns the address at which the asker is dialled.
@@ -26,10 +26,10 @@ const (
 	displacedLimit = 10 * time.Second
 )
 
-// AwaitDisplacement returns an error once a replica's peers have dialled another process in its place for displacedLimit.
-// Meanwhile its links dial nobody. It returns nil at Close, and at once on a node of another role.
+// AwaitDisplacement returns an error once a node's peers have dialled another process in its place for displacedLimit.
+// Meanwhile its links dial nobody. It returns nil at Close, and at once on a gateway.
 func (t *Transport) AwaitDisplacement() error {
-	if !isReplica(t.self) {
+	if !t.self.Role.HasPeerPort() {
 		return nil
 	}
 	process := fmt.Sprint(rand.Uint64())
@@ -65,7 +65,7 @@ func (l *link) dialUnlessDisplaced() (*stripedConn, error) {
 // findRival returns the address of another process with this node's name, if more peers dial such a process than have
 // been heard since the last call. Otherwise it returns "".
 func (t *Transport) findRival(process string) (rival string) {
-	peers := slices.DeleteFunc(t.network.CurrentTopology().Names(t.self.Role), func(name string) bool { return name == t.self.Name })
+	peers := slices.DeleteFunc(t.network.CurrentTopology().Names(diallersOf(t.self.Role)), func(name string) bool { return name == t.self.Name })
 	var silent []string
 	for _, peer := range peers {
 		if l := t.linkTo(peer); l != nil && !l.wasHeard.Swap(false) {
@@ -73,6 +73,11 @@ func (t *Transport) findRival(process string) (rival string) {
 		}
 	}
 	needed := len(peers) - len(silent) + 1
+	if t.self.Role == config.ChainRole { // Only the leader need send to it, so it asks only if it has heard none.
+		if needed = len(peers)/2 + 1; len(silent) < len(peers) {
+			return ""
+		}
+	}
 	if len(silent) < needed {
 		return ""
 	}
@@ -90,6 +95,14 @@ func (t *Transport) findRival(process string) (rival string) {
 	return ""
 }
 
+// diallersOf returns the role whose word counts on where a node is dialled.
+func diallersOf(role config.Role) config.Role {
+	if role == config.ChainRole {
+		return config.Sequencer
+	}
+	return role
+}
+
 // rivalDialledBy returns the address at which a peer dials this node, if another process answers there, and otherwise "".
 func (t *Transport) rivalDialledBy(peer, process string) string {
 	dialled := t.self
@@ -102,10 +115,10 @@ func (t *Transport) rivalDialledBy(peer, process string) string {
 	return dialled.Peer
 }
 
-// offerText offers a short text to the nodes of this node's role.
+// offerText offers a short text to the nodes of this node's role, and to those for which it speaks.
 func (t *Transport) offerText(transfer string, text func(asker config.Node) string) {
 	t.Offer(transfer, func(asker config.Node, _ []byte, w io.Writer) error {
-		if asker.Role != t.self.Role {
+		if asker.Role != t.self.Role && diallersOf(asker.Role) != t.self.Role {
 			return ErrForbidden
 		}
 		_, err := io.WriteString(w, text(asker))
