@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -82,14 +83,21 @@ func TestABackupGoesOnWhileTheMembersRepairWhatItRunsInto(t *testing.T) {
 	network, store := w.network(), storetest.FilledStore(t, w.Game, 1024, w.Height)
 	mux := http.NewServeMux()
 	store.ServeRecord(mux, network, func() bool { return true })
+	intact := httptest.NewServer(mux)
+	defer intact.Close()
 	var requests atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-		whole := httptest.NewRecorder()
-		mux.ServeHTTP(whole, r)
-		if requests.Add(1) <= damagedBlocks {
-			whole.Body.Truncate(whole.Body.Len() / 4)
+		response, err := http.Get(intact.URL + r.URL.RequestURI())
+		if err != nil {
+			t.Error(err)
+			return
 		}
-		_, _ = whole.Body.WriteTo(out)
+		defer response.Body.Close()
+		stream, _ := io.ReadAll(response.Body)
+		if requests.Add(1) <= damagedBlocks {
+			stream = stream[:len(stream)/4]
+		}
+		_, _ = out.Write(stream)
 	}))
 	defer server.Close()
 	for i := range network.Nodes {

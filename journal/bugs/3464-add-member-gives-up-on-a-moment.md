@@ -1,9 +1,6 @@
 # 3464. `add-member` gives up if its new member is unready for a moment
 
 - **State:** fixed
-- **Kind:** slow or stopped
-- **Known issue:** If a new member or sequencer is ready and then briefly is not, as in a stall of its disk, the command that adds it fails. It says to repeat it.
-- **No test:** It needs a stall between two reads of the node's status.
 - **Found by:** [the final check of release 6](../runs/final-check-of-release-6.md)
 - **How it showed:** After 29 s of catching up at full load, `add-member` ended with "settlement-4 is not ready". The disk that all nodes shared had just begun to stall.
 - **Cause:** `Group.awaitReady` polls until the node is ready, and then returns the result of one `CheckFit`, which reads the status again.

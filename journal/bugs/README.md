@@ -993,7 +993,7 @@ The command removes the last three from a bug that is no longer open.
 | 2163 | [The expected nonce left out promises without a leader](2163-the-expected-nonce-left-out-promises-without-a.md) | fixed |
 | 2164 | [An override failed during an upgrade](2164-an-override-failed-during-an-upgrade.md) | fixed |
 | 2165 | [An old machine of release 4 stops its successor](2165-an-old-machine-of-release-4-stops-its.md) | fixed |
-| 2166 | [The old process of a moved chain never stops](2166-the-old-process-of-a-moved-chain-never.md) | open |
+| 2166 | [The old process of a moved chain never stops](2166-the-old-process-of-a-moved-chain-never.md) | fixed |
 | 2167 | [A damaged leader gave up half of the gateways](2167-a-damaged-leader-gave-up-half-of-the.md) | fixed |
 | 2168 | [A chain kept restarted members down with a made-up height](2168-a-chain-kept-restarted-members-down-with-a.md) | fixed |
 | 2169 | [A dead oracle tripled the wait for "nonce too low"](2169-a-dead-oracle-tripled-the-wait-for-nonce.md) | fixed |
@@ -1046,7 +1046,7 @@ The command removes the last three from a bug that is no longer open.
 | 2581 | [One gap of 413 ms at full load has no known cause](2581-unexplained-gap-after-a-distant-gateway.md) | open |
 | 2700 | [Tests gave other processes ports that anyone could take](2700-a-test-gave-away-a-port.md) | fixed |
 | 2720 | [A restart lifts the stop over lost history](2720-a-restart-lifts-the-stop-over-lost-history.md) | fixed |
-| 2721 | [A zone with half of the chains keeps a restart down](2721-a-zone-with-half-of-the-chains-keeps-a-restart-down.md) | limit |
+| 2721 | [A zone with half of the chains keeps a restart down](2721-a-zone-with-half-of-the-chains-keeps-a-restart-down.md) | fixed |
 | 2740 | [A gateway dies if a waiting request gets its promise after the gateway has given it up](2740-gateway-dies-of-a-late-promise.md) | fixed |
 | 2741 | [A chain whose fsync hangs gets promises for 17 s more](2741-promises-on-a-chain-whose-fsync-hangs.md) | fixed |
 | 2742 | [On a slow disk, a chain paces the writes that a receipt waits for](2742-awaited-legs-are-paced.md) | fixed |
@@ -1109,7 +1109,7 @@ The command removes the last three from a bug that is no longer open.
 | 3461 | [A long list of first balances slows every start](3461-a-long-alloc-slows-every-start.md) | fixed |
 | 3462 | [A calm network with an EVM chain refuses some requests for the next block](3462-a-calm-network-refuses-for-the-next-block.md) | open |
 | 3463 | [A chain's orderly restart refuses requests whose blocks are open](3463-a-chains-restart-refuses-requests.md) | open |
-| 3464 | [`add-member` gives up if its new member is unready for a moment](3464-add-member-gives-up-on-a-moment.md) | open |
+| 3464 | [`add-member` gives up if its new member is unready for a moment](3464-add-member-gives-up-on-a-moment.md) | fixed |
 | 3465 | [Nodes that catch up at full load overrun the limits on time, if all share one disk](3465-catching-up-on-a-shared-disk.md) | open |
 | 3500 | [After a void position, past rewards are weighed by the wrong receipts](3500-past-rewards-take-the-wrong-receipts.md) | fixed |
 | 3501 | [A payout and a contract's payment do not count together](3501-a-payout-and-a-contracts-payment-do-not-count-together.md) | fixed |
@@ -1309,7 +1309,7 @@ The command removes the last three from a bug that is no longer open.
 | 4618 | [A block is not mended if garbled sectors overlap in most of its copies](4618-garbled-sectors-that-overlap.md) | fixed |
 | 4630 | [With a large ledger, an empty oracle never catches up](4630-a-large-ledger-keeps-an-empty-oracle-out.md) | fixed |
 | 4631 | [Every member and oracle writes the whole ledger every 15 s](4631-a-large-ledger-is-written-every-15-s.md) | fixed |
-| 4670 | [A block is not mended if many sectors of one log record each survive on only one disk](4670-many-sectors-that-each-survive-once.md) | open |
+| 4670 | [A block is not mended if many sectors of one log record each survive on only one disk](4670-many-sectors-that-each-survive-once.md) | partly fixed |
 | 4700 | [A test of a pruned block raced the store's pruning](4700-a-test-of-pruning-raced-the-store.md) | fixed |
 | 4701 | [A leader that alone lost settlement closed the chains with a surety](4701-a-leader-cut-off-alone-closes-a-chain.md) | fixed |
 | 4730 | [Nodes listen on every interface](4730-nodes-listen-on-every-interface.md) | fixed |
@@ -1317,6 +1317,15 @@ The command removes the last three from a bug that is no longer open.
 | 4732 | [Anyone who reaches a test network can kill its nodes](4732-anyone-can-kill-a-test-networks-nodes.md) | fixed |
 | 4733 | [A waiver needs no confirmation, and one that is left in a unit counts at every start](4733-a-waiver-needs-no-confirmation.md) | fixed |
 | 4734 | [By default, late claims lapse within minutes at full load](4734-late-claims-lapse-in-minutes.md) | fixed |
+| 4735 | [No command notices that all disks went back with their anchors](4735-nothing-outside-the-snapshots-is-a-witness.md) | fixed |
+| 4736 | [A successor forgets a pause that was not noted in its directory](4736-a-successor-forgets-a-pause.md) | fixed |
+| 4737 | [`remove-chain` goes ahead without a backup](4737-remove-chain-needs-no-backup.md) | fixed |
+| 4738 | [`collateral --nonce` takes another command's equal transaction for its own](4738-a-nonce-alone-matches-any-command.md) | fixed |
+| 4739 | [A departed chain's fees go to a key that everybody knows](4739-a-departed-chains-fees-go-to-a-public-key.md) | fixed |
+| 4740 | [All clients behind a proxy share one address's limits](4740-clients-behind-a-proxy-share-one-limit.md) | fixed |
+| 4741 | [CI never runs the assembly's fallbacks, and the audit shares the nodes' assembly](4741-no-check-of-the-assemblys-fallbacks.md) | fixed |
+| 4742 | [A backup gives up on damage that the members have not noticed](4742-a-backup-gives-up-on-damage-that-it-finds.md) | fixed |
+| 4743 | [A recovery takes one member's word for a checkpoint, and for how far the record went](4743-a-recovery-trusts-one-members-disk.md) | partly fixed |
 | 4810 | [A damaged manifest leaves old values in an engine, and a seal makes one final](4810-a-damaged-manifest-leaves-old-values.md) | fixed |
 | 4811 | [Two missing tries make the library's workers race](4811-two-missing-tries-race-in-the-library.md) | fixed |
 | 4812 | [A wrong clock at settlement's leader dates the record](4812-settlements-clock-dates-a-payout-a-year-ahead.md) | fixed |

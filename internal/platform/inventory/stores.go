@@ -49,7 +49,7 @@ var (
 
 	// Engine has the only copy of the receipts, the logs and the states before its node's state.v1.
 	Engine = slices.Concat(
-		files(Carried, "genesis.json", "geth/chaindata", "geth/restored", "geth/aside", "geth/chain-archive"),
+		files(Carried, "genesis.json", "geth/chaindata", "geth/restored", "geth/aside", "geth/chain-archive", "*.chain"),
 		files(Remade, "geth/*", "keystore", "jwt.hex", "*.ipc", "geth.toml"),
 	)
 
