@@ -270,9 +270,11 @@ func (s *settlementClient) sendAfter(ctx context.Context, before *collateral, tx
 			return fmt.Errorf("%w: %w", errNotSent, err)
 		}
 	}
-	noteOperatorTx(s.Network, tx)
+	takeBack := noteOperatorTx(s.Network, tx)
 	err := s.act(ctx, record.RulesOutOperatorTx, nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: tx}).Encode()))
-	noteOutcome(s.Network, tx, err)
+	if noteOutcome(s.Network, tx, err); err != nil && !jsonrpc.Inconclusive(err) {
+		takeBack()
+	}
 	return err
 }
 

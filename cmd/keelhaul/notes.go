@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"reflect"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/crypto"
@@ -20,9 +21,12 @@ func note(network *config.Network, change func(*config.Notes)) {
 	}
 }
 
-// noteOperatorTx notes a transaction that is about to be sent, if a recovery must know of it.
-func noteOperatorTx(network *config.Network, tx *record.OperatorTx) {
+// noteOperatorTx notes a transaction that is about to be sent, if a recovery must know of it. The command may be killed before it
+// learns the outcome. The result takes back the note of an order that is refused.
+func noteOperatorTx(network *config.Network, tx *record.OperatorTx) (takeBack func()) {
 	switch {
+	case slices.Contains(notedOrders, tx.Kind):
+		return noteOrder(network, tx, true)
 	case tx.Kind == record.AddSigner:
 		note(network, func(n *config.Notes) { n.AddSigner(tx.Signer) })
 	case tx.Kind == record.RetireSigner:
@@ -33,6 +37,7 @@ func noteOperatorTx(network *config.Network, tx *record.OperatorTx) {
 			n.Deposits[hash], n.DepositTags[hash] = tx.Nonce, append(n.DepositTags[hash], tx.Tag)
 		})
 	}
+	return func() {}
 }
 
 // noteOutcome takes back the note of a retirement or a deposit that was refused. The notes of earlier tries stay. A deposit
@@ -41,8 +46,8 @@ func noteOutcome(network *config.Network, tx *record.OperatorTx, err error) {
 	switch hash := crypto.Keccak256Hash(tx.Funding); {
 	case err == nil && len(tx.Funding) > 0 && tx.Tag != 0:
 		note(network, func(n *config.Notes) { n.Deposits[hash], n.DepositTags[hash] = tx.Nonce, []uint64{tx.Tag} })
-	case (err == nil || jsonrpc.Inconclusive(err)) && slices.Contains(notedOrders, tx.Kind):
-		noteOrder(network, tx, err != nil)
+	case err == nil && slices.Contains(notedOrders, tx.Kind):
+		noteOrder(network, tx, false)
 	case err == nil || jsonrpc.Inconclusive(err):
 	case len(tx.Funding) > 0:
 		note(network, func(n *config.Notes) { n.DepositTags[hash] = withoutLast(n.DepositTags[hash], tx.Tag) })
@@ -54,27 +59,33 @@ func noteOutcome(network *config.Network, tx *record.OperatorTx, err error) {
 // notedOrders are the kinds of transaction that a recovery must not undo unnoticed.
 var notedOrders = []record.OperatorTxKind{record.SetOperator, record.SetChain, record.AllowWithdrawals}
 
-// noteOrder notes one of those that has taken effect, or may have.
-func noteOrder(network *config.Network, tx *record.OperatorTx, isInDoubt bool) {
+// noteOrder notes one of those that has taken effect, or may have. The result puts back the note before, unless a later one has come.
+func noteOrder(network *config.Network, tx *record.OperatorTx, isInDoubt bool) (takeBack func()) {
 	order := config.OrderNote{Genesis: network.Genesis.Hash(), Nonce: tx.Nonce, IsInDoubt: isInDoubt, Address: tx.Signer}
-	isOutdated := func(last config.OrderNote) bool { return last.Genesis == order.Genesis && last.Nonce > order.Nonce } // by --nonce
+	key := config.OperatorOrder
 	switch {
-	case tx.Kind == record.SetOperator:
-		note(network, func(n *config.Notes) {
-			if !isOutdated(n.Orders[config.OperatorOrder]) {
-				n.NoteOperator(order)
-			}
-		})
-	case tx.Kind == record.SetChain && tx.Chain.FeeRecipient != nil:
-		order.Address = *tx.Chain.FeeRecipient
-		note(network, func(n *config.Notes) { n.Orders[config.RecipientOrder+tx.Chain.Name] = order })
 	case tx.Kind == record.AllowWithdrawals:
-		order.Amount = &tx.Amount
+		key, order.Amount = config.CapOrder+tx.Chain.Name, &tx.Amount
+	case tx.Kind == record.SetChain && tx.Chain.FeeRecipient != nil:
+		key, order.Address = config.RecipientOrder+tx.Chain.Name, *tx.Chain.FeeRecipient
+	case tx.Kind == record.SetChain:
+		return func() {}
+	}
+	var last config.OrderNote
+	isNoted := false
+	note(network, func(n *config.Notes) {
+		last = n.Orders[key]
+		isOwn := last.Genesis == order.Genesis
+		isOutdated := isOwn && (last.Nonce > order.Nonce || (last.Nonce == order.Nonce && isInDoubt && !last.IsInDoubt)) // by --nonce
+		mayStillHold := isInDoubt && isOwn && last.Amount != nil && last.Amount.Lt(order.Amount)
+		if isNoted = !isOutdated && !mayStillHold; isNoted {
+			n.SetOrder(key, order)
+		}
+	})
+	return func() {
 		note(network, func(n *config.Notes) {
-			last := n.Orders[config.CapOrder+tx.Chain.Name]
-			mayStillHold := isInDoubt && last.Genesis == order.Genesis && last.Amount != nil && last.Amount.Lt(order.Amount)
-			if !isOutdated(last) && !mayStillHold {
-				n.Orders[config.CapOrder+tx.Chain.Name] = order
+			if isNoted && reflect.DeepEqual(n.Orders[key], order) {
+				n.SetOrder(key, last)
 			}
 		})
 	}

@@ -1326,6 +1326,7 @@ The command removes the last three from a bug that is no longer open.
 | 4741 | [CI never runs the assembly's fallbacks, and the audit shares the nodes' assembly](4741-no-check-of-the-assemblys-fallbacks.md) | fixed |
 | 4742 | [A backup gives up on damage that the members have not noticed](4742-a-backup-gives-up-on-damage-that-it-finds.md) | fixed |
 | 4743 | [A recovery takes one member's word for a checkpoint, and for how far the record went](4743-a-recovery-trusts-one-members-disk.md) | partly fixed |
+| 4744 | [A successor forgets an order whose command was killed while it waited](4744-a-killed-commands-order-is-not-noted.md) | fixed |
 | 4810 | [A damaged manifest leaves old values in an engine, and a seal makes one final](4810-a-damaged-manifest-leaves-old-values.md) | fixed |
 | 4811 | [Two missing tries make the library's workers race](4811-two-missing-tries-race-in-the-library.md) | fixed |
 | 4812 | [A wrong clock at settlement's leader dates the record](4812-settlements-clock-dates-a-payout-a-year-ahead.md) | fixed |

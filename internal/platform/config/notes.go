@@ -105,9 +105,10 @@ func (n *Network) noteLocked(change func(*Notes)) error {
 	if err != nil {
 		return err
 	}
+	hadOrders := len(notes.Orders) > 0
 	change(notes)
 	// The operator in NotesFile counts if the files differ, so that one is written first.
-	if err := replaceFile(filepath.Join(n.Dir, NotesFile), jsonText(notes), 0o644); err != nil || len(notes.Orders) == 0 {
+	if err := replaceFile(filepath.Join(n.Dir, NotesFile), jsonText(notes), 0o644); err != nil || (len(notes.Orders) == 0 && !hadOrders) {
 		return err
 	}
 	return replaceFile(filepath.Join(n.Dir, OrdersFile), notes.OrdersText(), 0o644)

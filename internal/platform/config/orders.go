@@ -29,6 +29,16 @@ func (notes *Notes) NoteOperator(order OrderNote) {
 	notes.Operator, notes.Orders[OperatorOrder] = order.Address, order
 }
 
+// SetOrder replaces the note of one kind of order. The zero note removes it.
+func (notes *Notes) SetOrder(key string, order OrderNote) {
+	if notes.Orders[key] = order; key == OperatorOrder {
+		notes.Operator = order.Address
+	}
+	if order == (OrderNote{}) {
+		delete(notes.Orders, key)
+	}
+}
+
 // NotedOperator returns the last key that was ordered to become the operator's, unless that is known to have been in another network.
 func (n *Network) NotedOperator(notes *Notes) (order OrderNote, isNoted bool) {
 	order, isNoted = notes.Orders[OperatorOrder]
