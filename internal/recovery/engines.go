@@ -1,11 +1,8 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -25,7 +22,6 @@ import (
 // An engineDir is the directory of some chain's engine.
 type engineDir struct {
 	path, node string
-	genesis    []byte
 	// reach is the last block of the node's directory beside it, if hasNode. That tells how old the two are.
 	reach   promise.BlockNumber
 	hasNode bool
@@ -37,15 +33,32 @@ func (s *Survey) listEngine(dir string) (bool, error) {
 	if !isNamed {
 		return false, nil
 	}
-	genesis, err := readFile(s.FS, filepath.Join(dir, engineapi.GenesisFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	if hasDatabase, _ := exists(s.FS, filepath.Join(dir, "geth", "chaindata")); hasDatabase {
-		s.engines = append(s.engines, engineDir{path: dir, node: node, genesis: genesis})
+	if hasDatabase, err := exists(s.FS, filepath.Join(dir, "geth", "chaindata")); err != nil {
+		return false, err
+	} else if hasDatabase {
+		s.engines = append(s.engines, engineDir{path: dir, node: node})
+	} else if hasGenesis, err := exists(s.FS, filepath.Join(dir, engineapi.GenesisFile)); !hasGenesis {
+		return false, err
 	}
 	s.note(dir, "engine of %s", node)
-	return true, err
+	return true, nil
+}
+
+// enginesOf returns the directories of a node's engine, on the chain with this evm.GenesisFile.
+func (s *Survey) enginesOf(node string, genesisFile []byte) (dirs []engineDir, err error) {
+	for _, e := range s.engines {
+		if e.node != node {
+			continue
+		}
+		isOwn, err := geth.IsEngineOf(s.FS, e.path, genesisFile)
+		if err != nil {
+			return nil, err
+		}
+		if isOwn {
+			dirs = append(dirs, e)
+		}
+	}
+	return dirs, nil
 }
 
 // keepEngines chooses the directory of each of a successor's engines, and notes the history that may be lost.
@@ -57,8 +70,10 @@ func (p *Plan) keepEngines() error {
 		}
 		genesis, isKept, isDated := evm.GenesisFile(p.rules(), chain), false, false
 		for _, node := range p.next.Of(config.ChainRole) {
-			isOther := func(e engineDir) bool { return e.node != node.Name || !bytes.Equal(e.genesis, genesis) }
-			dirs := slices.DeleteFunc(slices.Clone(p.record.engines), isOther)
+			dirs, err := p.record.enginesOf(node.Name, genesis)
+			if err != nil {
+				return err
+			}
 			for i := range dirs {
 				dirs[i].date(p.record.chains[c.Name])
 			}

@@ -1,7 +1,6 @@
 package geth
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -13,7 +12,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
-	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 // ProgramName is that of the engine's file.
@@ -42,7 +40,7 @@ func Command(program, dir string, listen netip.AddrPort, g *genesis.Genesis, cha
 	if !listen.Addr().IsLoopback() {
 		return nil, errors.New("the engine runs on its chain's host, so give it a loopback address")
 	}
-	if err := writeGenesis(dir, evm.GenesisFile(g, chain)); err != nil {
+	if err := Prepare(dir, evm.GenesisFile(g, chain)); err != nil {
 		return nil, err
 	}
 	cmd := exec.Command(program, "--datadir", dir, "--listen", listen.String())
@@ -53,29 +51,4 @@ func Command(program, dir string, listen netip.AddrPort, g *genesis.Genesis, cha
 // RunsIn reports whether args, without the program's name, are those of an engine that Command has started in dir.
 func RunsIn(args []string, dir string) bool {
 	return len(args) > 1 && args[0] == "--datadir" && args[1] == dir
-}
-
-// writeGenesis writes what the engine reads as it starts. It leaves alone a directory that holds anything else.
-func writeGenesis(dir string, wanted []byte) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	files, err := disk.OS.ReadDir(dir)
-	if err != nil {
-		return err
-	}
-	path := filepath.Join(dir, engineapi.GenesisFile)
-	found, err := os.ReadFile(path)
-	if isOwn := err == nil && disk.IsRemnant(found, wanted); !isOwn && len(files) > 0 {
-		return fmt.Errorf("%s is not the directory of this chain's engine; choose that one, or an empty one", dir)
-	}
-	if bytes.Equal(found, wanted) {
-		return nil
-	}
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(wanted) // It says whose the directory is, so it is durable before any other file.
-	return errors.Join(err, file.Sync(), file.Close(), disk.OS.SyncDir(dir))
 }

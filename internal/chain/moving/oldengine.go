@@ -13,7 +13,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
-	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/inventory"
 )
@@ -26,18 +25,21 @@ const databaseDir = "geth/chaindata"
 // oldEngine returns the directory of the chain's engine that lies beside From, or "".
 func (d *Departure) oldEngine() (string, error) {
 	dir := filepath.Clean(d.From) + geth.DirSuffix
-	found, err := os.ReadFile(filepath.Join(dir, engineapi.GenesisFile))
-	if err == nil {
-		_, err = os.Stat(filepath.Join(dir, databaseDir))
-	}
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(found, evm.GenesisFile(d.Genesis, d.Chain)) {
+	if _, err := os.Stat(filepath.Join(dir, databaseDir)); errors.Is(err, fs.ErrNotExist) {
 		return "", nil
 	}
-	return dir, err
+	isOwn, err := geth.IsEngineOf(disk.OS, dir, evm.GenesisFile(d.Genesis, d.Chain))
+	if !isOwn {
+		return "", err
+	}
+	return dir, nil
 }
 
 // adoptEngine copies an engine's database, and has all of the copy read. An engine finds damage only where it reads.
 func (d *Departure) adoptEngine(ctx context.Context, from, to string) error {
+	if err := geth.Prepare(to, evm.GenesisFile(d.Genesis, d.Chain)); err != nil {
+		return err
+	}
 	if err := copyEngine(from, to); err != nil {
 		return err
 	}
@@ -55,11 +57,8 @@ func copyEngine(from, to string) (err error) {
 	const attempts = 5
 	for range attempts {
 		before := listFiles(filepath.Join(from, databaseDir))
-		err = os.RemoveAll(to)
-		for _, name := range []string{engineapi.GenesisFile, databaseDir} {
-			if err == nil {
-				err = inventory.CopyTree(disk.OS, filepath.Join(from, name), filepath.Join(to, name))
-			}
+		if err = os.RemoveAll(filepath.Join(to, databaseDir)); err == nil {
+			err = inventory.CopyTree(disk.OS, filepath.Join(from, databaseDir), filepath.Join(to, databaseDir))
 		}
 		if slices.Equal(before, listFiles(filepath.Join(from, databaseDir))) {
 			return err

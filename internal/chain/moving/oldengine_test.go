@@ -20,7 +20,7 @@ func TestNoChainLeavesWithADamagedEngine(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	d := &Departure{Program: gethtest.Program(t, geth.ProgramName)}
+	d := &Departure{Genesis: g, Program: gethtest.Program(t, geth.ProgramName)}
 	if err := d.adoptEngine(t.Context(), from, filepath.Join(t.TempDir(), "engine")); err != nil {
 		t.Fatal(err)
 	}
