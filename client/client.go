@@ -1,8 +1,8 @@
 // Package client asks Keelhaul's gateways for promises, and follows the promises to their verdicts. The program in
 // example/ shows the whole sequence, and docs/concepts.md defines the terms.
 //
-// Every receipt that a Client returns has been verified offline. Every call is safe to repeat, so when a gateway fails,
-// stays silent or cannot tell the outcome, the Client sends the same call to the next gateway, for up to ten seconds.
+// Every receipt that a Client returns has been verified offline. The Client repeats a call itself: when a gateway fails,
+// stays silent or cannot tell the outcome, it sends the same call to the next gateway, for up to ten seconds.
 // An attempt that is under way then is not cut off unless its gateway is silent. At most 48 requests, or batches of a
 // Pipeline, are under way at once, and 32 reads of the record. The others wait for their turn, within their
 // ten seconds.
@@ -42,6 +42,8 @@ type Client struct {
 	heldNonces heldNonces
 	// refusedBundles holds the bound requests that a Pipeline has signed, and that have ended in an error.
 	refusedBundles requestSet
+	// covers holds, by their bundle's hash, the bound requests that a Pipeline has signed with a beneficiary or a penalty.
+	covers requestSet
 	// suggestions holds the suggested gas prices. It is nil when they must be fetched.
 	suggestions atomic.Pointer[suggestions]
 	// clock is the latest reading of the sequencers' clock, or nil.
@@ -53,13 +55,17 @@ type Client struct {
 }
 
 // Dial fetches the description of the network from the first of the gateways that answers. A URL has the form
-// http://host:port, and may have a user, a password and a path for a reverse proxy, and end in ?key=API_KEY. No error
+// https://host:port, and may have a user, a password and a path for a reverse proxy, and end in ?key=API_KEY. No error
 // quotes those parts. If the operator lists its gateways, the Client fails over to those when the given gateways fail.
+// Plain http is refused beyond loopback and private networks, unless the URL's query has the parameter insecure.
 // Clients spread over the given gateways that are as quick as the first.
 // It uses the outgoing proxy that HTTP_PROXY, HTTPS_PROXY and NO_PROXY name.
 func Dial(ctx context.Context, gateways ...string) (*Client, error) {
 	if len(gateways) == 0 {
 		return nil, errors.New("name at least one gateway")
+	}
+	if err := checkNotExposed(gateways); err != nil {
+		return nil, err
 	}
 	c := newClient(gateways)
 	if _, err := c.refreshNetwork(ctx); err != nil {

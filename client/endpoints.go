@@ -74,8 +74,8 @@ func newEndpoints(urls []string) *endpoints {
 func (e *endpoints) urls() []string { return *e.all.Load() }
 
 // setListed replaces the gateways that are tried after the given URLs. The listed gateways get the API key of the
-// first given URL, and nothing else of it, which may be meant for a proxy. If that URL uses TLS, then a listed gateway
-// that does not is left out.
+// first given URL, and nothing else of it, which may be meant for a proxy. A listed gateway that is less secure than that
+// URL is left out.
 func (e *endpoints) setListed(listed []string) {
 	first, err := url.Parse(e.given[0])
 	if err != nil {
@@ -87,7 +87,7 @@ func (e *endpoints) setListed(listed []string) {
 		if err != nil {
 			continue
 		}
-		isSecureEnough := gateway.Scheme == "https" || gateway.Scheme == first.Scheme
+		isSecureEnough := gateway.Scheme == "https" || gateway.Scheme == first.Scheme && (!isExposed(gateway) || isExposed(first) || acceptsExposure(first))
 		isGiven := slices.ContainsFunc(e.given, func(given string) bool { return hostOf(given) == gateway.Host })
 		if isSecureEnough && !isGiven {
 			gateway.RawQuery = url.Values{"key": first.Query()["key"]}.Encode()

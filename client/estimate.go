@@ -12,15 +12,11 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/params"
 )
 
 const (
-	// plainEstimateTimeout is how long payments without data wait to learn whether their recipients have code. They then get
-	// unestimatedGas, and the sequencers say what is wrong with the chain.
-	plainEstimateTimeout = time.Second
-	// unestimatedGas is UnestimatedGas of internal/core/api.
-	unestimatedGas = 4 * params.TxGas
+	// briefEstimateTimeout limits a question for several requests, or to a chain that has just failed to answer one.
+	briefEstimateTimeout = attemptTimeout + time.Second
 	// outageAfter is for how many single requests in a row a chain must give no estimate before it is asked no more.
 	outageAfter = 2
 )
@@ -146,15 +142,11 @@ func (e *estimator) onChain(ctx context.Context, name string, calls []*Call, are
 	if !chain.EVM {
 		return nil
 	}
-	needsEstimate := func(call *Call) bool { return lacksGas(call) && len(call.Data) > 0 }
 	known, _ := e.failures.Load(name)
 	failures, _ := known.([]error)
-	hasData, mustAnswer := slices.ContainsFunc(calls, func(call *Call) bool { return len(call.Data) > 0 }), slices.ContainsFunc(calls, needsEstimate)
 	timeout := 2 * callTimeout
-	if !hasData {
-		timeout = plainEstimateTimeout
-	} else if areSeveral || len(failures) > 0 || !mustAnswer {
-		timeout = attemptTimeout + plainEstimateTimeout
+	if areSeveral || len(failures) > 0 {
+		timeout = briefEstimateTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -171,12 +163,10 @@ func (e *estimator) onChain(ctx context.Context, name string, calls []*Call, are
 	for i, call := range calls {
 		switch {
 		case !lacksGas(call):
-		case err != nil && areSeveral && mustAnswer:
+		case err != nil && areSeveral && !errors.Is(err, ErrChainLagging):
 			errs[i] = errAskFewer
-		case err != nil && needsEstimate(call):
-			errs[i] = fmt.Errorf("estimate the gas of a call on %s: %w", name, err)
 		case err != nil:
-			call.Gas = unestimatedGas
+			errs[i] = fmt.Errorf("estimate the gas of a call on %s: %w", name, err)
 		case estimates[i].Error != "":
 			errs[i] = &Error{Reason: ErrWouldRevert, RevertData: estimates[i].Revert, Message: fmt.Sprintf(
 				"would_revert: a call fails on %s with %q, so nothing was signed; to send it all the same, give its gas", name, estimates[i].Error)}
@@ -209,11 +199,11 @@ func (e *estimator) ask(ctx context.Context, chain string, calls []*Call) (estim
 }
 
 // gasOfReplacement returns the gas limit of a payment that replaces a transaction, or the call's own if it is no such payment. The
-// promised state may have what it replaces, so a failure there says nothing.
-func (c *Client) gasOfReplacement(ctx context.Context, from common.Address, call Call) uint64 {
+// promised state may have what it replaces, so a call with data cannot be estimated there.
+func (c *Client) gasOfReplacement(ctx context.Context, from common.Address, call Call) (gas uint64, err error) {
 	estimated := []Call{call}
-	if len(call.Data) == 0 && c.estimate(ctx, from, [][]Call{estimated})[0] != nil {
-		return unestimatedGas
+	if len(call.Data) == 0 {
+		err = c.estimate(ctx, from, [][]Call{estimated})[0]
 	}
-	return estimated[0].Gas
+	return estimated[0].Gas, err
 }

@@ -4,6 +4,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -12,7 +13,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
-	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
@@ -78,9 +78,10 @@ func TestAQuestionThatFailsAsAWholeSpoilsNoRequest(t *testing.T) {
 		failure            error
 		ofPayment, ofOther uint64
 	}{
-		"too heavy":  {10, refusal.Unavailable, 50_000, 50_000},
-		"too costly": {3, refusal.RateLimited, 50_000, 50_000},
-		"an outage":  {0, refusal.Unavailable, api.UnestimatedGas, 0},
+		"too heavy":      {10, refusal.Unavailable, 50_000, 50_000},
+		"too costly":     {3, refusal.RateLimited, 50_000, 50_000},
+		"an outage":      {0, refusal.Unavailable, 0, 0},
+		"a closed chain": {0, refusal.ChainLagging, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -96,7 +97,7 @@ func TestAQuestionThatFailsAsAWholeSpoilsNoRequest(t *testing.T) {
 						t.Fatalf("request %d gets %d gas, and %v", i, requests[i][0].Gas, err)
 					}
 				}
-				if took := time.Since(began); took > 2*callTimeout {
+				if took := time.Since(began); took > 2*callTimeout || c.failure == refusal.ChainLagging && questions.Load() > 1 {
 					t.Errorf("%d questions took %v", questions.Load(), took)
 				}
 			})
@@ -105,13 +106,21 @@ func TestAQuestionThatFailsAsAWholeSpoilsNoRequest(t *testing.T) {
 }
 
 func TestAPaymentThatReplacesAnotherIsEstimated(t *testing.T) {
-	for want, answer := range map[uint64]object{50_000: {"gas": "0xc350"}, api.UnestimatedGas: {"error": "execution reverted"}} {
-		inBubble(t, func(t *testing.T) {
-			n := new(tinyNetwork)
-			url := n.serve(t, jsonrpc.Methods{"keelhaul_estimateCalls": scripted([]object{answer})})
-			if _, err := kindsOfCall["replacement"](t.Context(), evmClientOf(url)); err != nil || n.asked[0].Gas() != want {
-				t.Errorf("it has %d gas, and ends in %v", n.asked[0].Gas(), err)
-			}
-		})
-	}
+	inBubble(t, func(t *testing.T) {
+		n := new(tinyNetwork)
+		url := n.serve(t, jsonrpc.Methods{"keelhaul_estimateCalls": scripted([]object{{"gas": "0xc350"}})})
+		if _, err := kindsOfCall["replacement"](t.Context(), evmClientOf(url)); err != nil || n.asked[0].Gas() != 50_000 {
+			t.Errorf("it has %d gas, and ends in %v", n.asked[0].Gas(), err)
+		}
+	})
+}
+
+func TestNoReplacementIsSignedWithGuessedGas(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := new(tinyNetwork)
+		url := n.serve(t, jsonrpc.Methods{"keelhaul_estimateCalls": scripted([]object{{"error": "execution reverted"}})})
+		if _, err := kindsOfCall["replacement"](t.Context(), evmClientOf(url)); !errors.Is(err, ErrWouldRevert) || len(n.asked) > 0 {
+			t.Errorf("%d transactions are sent, and it ends in %v", len(n.asked), err)
+		}
+	})
 }

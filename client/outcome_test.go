@@ -424,3 +424,30 @@ func TestAWaitEndsOnlyInAFindingOrAsUnknown(t *testing.T) {
 		})
 	}
 }
+
+func TestAPayoutWithATagAndNoNonceIsRefused(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := clientOf(new(tinyNetwork).serve(t, nil))
+		if p, err := c.Payout(t.Context(), key, PayoutOptions{Chain: "ferrow", Amount: seven, Tag: 7}); !errors.Is(err, ErrMalformed) {
+			t.Errorf("it gives %+v, and %v", p, err)
+		}
+	})
+}
+
+func TestAWithdrawalThatCannotBeReadIsNotCalledPruned(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := new(tinyNetwork)
+		url := n.serve(t, nil)
+		w, err := clientOf(url).Withdraw(t.Context(), key, WithdrawOptions{Chain: "ferrow", Amount: seven})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, failure := range []refusal.Reason{refusal.Malformed, refusal.Pruned} {
+			n.set(func() { n.refusals = map[string]error{"eth_getTransactionByHash": failure} })
+			_, err := clientOf(url).Withdraw(t.Context(), key, WithdrawOptions{Chain: "ferrow", Amount: seven, Nonce: &w.Nonce, Tag: w.Tag})
+			if !errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, errMayBePruned) != (failure == refusal.Pruned) {
+				t.Errorf("after %s, the repeat ends in %v", failure, err)
+			}
+		}
+	})
+}

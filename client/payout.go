@@ -207,6 +207,9 @@ type PayoutSigner func(context.Context, *promise.Payout) (promise.Signature, err
 
 // PayoutOf is Payout for an account whose key is elsewhere.
 func (c *Client) PayoutOf(ctx context.Context, address common.Address, sign PayoutSigner, options PayoutOptions) (Payout, error) {
+	if options.Tag != 0 && options.Nonce == nil {
+		return Payout{}, fmt.Errorf("%w: give a tag only with the nonce, both as an earlier payout has told them", ErrMalformed)
+	}
 	call := repeatable{key: payoutKey(address, *cmp.Or(options.Nonce, new(anyNonce))), tag: options.Tag, amount: options.Amount}
 	done, err := c.unknown.awaitTurn(ctx, call.key)
 	defer done()

@@ -124,6 +124,7 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 		if f.err != nil && f.calls != nil && f.copies.sent.binds(len(f.calls)) {
 			c.refusedBundles.add(f.request.id(), f.copies)
 		}
+		c.rememberCover(f)
 	}
 }
 

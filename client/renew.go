@@ -16,7 +16,8 @@ var errPartOfBundle = fmt.Errorf("%w: these legs are or may be only a part of th
 	"its legs anew, or to send yours alone, give their calls (to keelhaul replace, --alone)", ErrMalformed)
 
 // Renew is Replace with what the originals do, after change, unless that is nil, has changed each call. Bound legs are bound again,
-// and keep their beneficiary and penalty as far as this Client or their promise tells those.
+// and keep the beneficiary of their promise. They keep the penalty that was asked for them if this Client has signed them, since a promise
+// does not tell that.
 //
 // Renew sends no part of a bundle alone, unless the rest has landed. So it ends in ErrMalformed if another sender's leg is given, if
 // the promise of bound legs has others that have not landed, or if nothing shows that bound legs are a whole bundle.
@@ -94,6 +95,9 @@ func (c *Client) termsOfWholeBundle(ctx context.Context, legs []*types.Transacti
 		defer cancel()
 	}
 	var terms Options
+	if signed, found := c.covers.find(bindingOf(legs[0])); found {
+		terms = signed.sent.clone()
+	}
 	for i, tx := range legs {
 		if slices.IndexFunc(legs, func(other *types.Transaction) bool { return bindingOf(other) == bindingOf(tx) }) < i {
 			continue
@@ -113,11 +117,17 @@ func (c *Client) termsOfWholeBundle(ctx context.Context, legs []*types.Transacti
 				return terms, errPartOfBundle
 			}
 		}
-		if status.Promise.Legs[0].TxHash == legs[0].Hash() {
-			terms.Beneficiary = status.Promise.Beneficiary
-		}
+		terms.Beneficiary = cmp.Or(terms.Beneficiary, status.Promise.Beneficiary)
 	}
 	return terms, nil
+}
+
+// rememberCover notes the beneficiary and the penalties of a request that a Pipeline has signed, for a renewal of any of its legs.
+func (c *Client) rememberCover(f *Future) {
+	if sent := f.copies.sent; f.calls != nil && !sent.hasSameCover(new(Options)) && sent.binds(len(f.calls)) {
+		cover := Options{Beneficiary: sent.Beneficiary, Penalty: sent.Penalty, MinPenalty: sent.MinPenalty}
+		c.covers.add(bindingOf(f.request.Txs[0]), sentCopies{sent: new(cover.clone())})
+	}
 }
 
 // bindingOf returns the hash of the bundle to which a transaction is bound, or zero.

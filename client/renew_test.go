@@ -216,3 +216,27 @@ func TestARenewedBundleCanBeRenewedAgainByAnotherClient(t *testing.T) {
 		}
 	})
 }
+func TestARenewalOfOneMissedLegKeepsItsBundlesCover(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n, terms := new(tinyNetwork), Options{Beneficiary: common.Address{3}, MinPenalty: seven}
+		broken := promise.Promise{Beneficiary: terms.Beneficiary}
+		url := n.serve(t, jsonrpc.Methods{"keelhaul_getTransactionStatus": func(context.Context, jsonrpc.Params) (any, error) {
+			receipt := object{"promise": json.RawMessage(broken.AppendJSON(nil))}
+			return object{"stage": "paid", "paid": "0x1", "legs": []LegFate{LegLanded, LegMissed}, "receipt": receipt}, nil
+		}})
+		signer := clientOf(url)
+		f := signer.Pipeline(t.Context(), key).Send(terms, step(7), step(8))
+		_, _ = f.Wait() // Only its transactions matter.
+		for _, tx := range f.Txs() {
+			broken.Legs = append(broken.Legs, promise.Leg{ChainID: 1, TxHash: tx.Hash()})
+		}
+		for c, want := range map[*Client]Options{signer: terms, clientOf(url): {Beneficiary: terms.Beneficiary}} {
+			n.set(func() { n.landed = f.Txs()[:1:1] })
+			var renewed Request
+			_, err := c.Replace(t.Context(), key, f.Txs()[1:], Options{OnSigned: func(r Request) error { renewed = r; return nil }})
+			if err != nil || !renewed.hasSameCover(&want) {
+				t.Errorf("the renewal has %+v, and ends in %v", renewed.Options, err)
+			}
+		}
+	})
+}

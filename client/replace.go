@@ -245,7 +245,10 @@ func (r *replacer) send(earlier *Future, options Options) (*Future, error) {
 		if r.winnerOf(use) != NoWinnerYet && r.mayBePartial {
 			continue
 		}
-		r.calls[i].Gas = p.client.gasOfReplacement(p.ctx, p.address, r.calls[i])
+		var err error
+		if r.calls[i].Gas, err = p.client.gasOfReplacement(p.ctx, p.address, r.calls[i]); err != nil {
+			return earlier, err
+		}
 		d, err := p.client.draft(p.ctx, r.calls[i])
 		if err != nil {
 			return earlier, err
@@ -389,7 +392,7 @@ func (d *draft) outbid(tip, feeCap *big.Int) (*big.Int, *big.Int) {
 		higherTip, higherCap = above(higherTip, rival.GasTipCap()), above(higherCap, rival.GasFeeCap())
 	}
 	paid := d.chain.pricePaid(types.NewTx(&types.DynamicFeeTx{GasTipCap: higherTip, GasFeeCap: higherCap}))
-	if d.Tip != nil || paid.Cmp(new(big.Int).SetUint64(d.maxGasPrice())) > 0 {
+	if d.Tip != nil || paid.Cmp(new(big.Int).SetUint64(cmp.Or(d.MaxGasPrice, maxOutbidPrice))) > 0 {
 		return tip, feeCap
 	}
 	// The tag stays if it can at this price, since it keeps two calls from signing the same transaction, and marks a whole bundle.

@@ -281,6 +281,8 @@ func (c *Client) tagOfIncluded(ctx context.Context, chain string, hash common.Ha
 	switch {
 	case isTransient(err):
 		return 0, err
+	case err != nil && !isForgotten(err):
+		return 0, fmt.Errorf("%w: an equal withdrawal has the nonce, and its transaction cannot be read now: %v", ErrOutcomeUnknown, err)
 	case err != nil || tx == nil:
 		return 0, fmt.Errorf("%w: %w", ErrOutcomeUnknown, errMayBePruned)
 	case tx.MaxFeePerGas == nil || tx.MaxPriorityFeePerGas == nil:

@@ -320,7 +320,7 @@ func (f *gatewayFlags) gatewaysOf(network *config.Network) []string {
 	if len(f.URL) > 0 {
 		return f.URL
 	}
-	return network.URLs(config.Gateway)()
+	return gatewaysIn(network)
 }
 
 // trustingGateways returns a context whose calls trust the certificates that keelhaul init has made for the gateways.

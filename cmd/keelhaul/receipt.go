@@ -69,7 +69,15 @@ func (f nodeFlags) urls() ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return network.URLs(config.Gateway)(), nil
+	return gatewaysIn(network), nil
+}
+
+// gatewaysIn returns the URLs of a network's gateways for a client. Its operator has chosen which of them serve plain HTTP.
+func gatewaysIn(network *config.Network) (urls []string) {
+	for _, url := range network.URLs(config.Gateway)() {
+		urls = append(urls, url+"?insecure")
+	}
+	return urls
 }
 
 func (f nodeFlags) dial(ctx context.Context) (*client.Client, error) {

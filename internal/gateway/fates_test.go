@@ -110,7 +110,7 @@ func (p past) decide(r *protocol.Request) protocol.Outcome {
 	case r.Kind == protocol.KindNonce && p.nonces == protocol.NoncesUnknown:
 		return protocol.Outcome{Refusal: refusal.Unavailable}
 	case r.Kind != protocol.KindPromise:
-		return protocol.Outcome{Number: p.nextNonce()}
+		return protocol.Outcome{Number: p.nextNonce(), FinalNonce: p.nextNonce()}
 	case r.ExpiresAtMs != 0 && p.nonces == protocol.NoncesFree:
 		return protocol.Outcome{
 			Refusal: refusal.Expired, Nonces: p.nonces,
@@ -205,7 +205,7 @@ func TestEveryEntranceTellsTheFateOfAnOldRequest(t *testing.T) {
 		"paid long ago, lagging":    {past{verdict: "honored", hasLanded: true, refused: lagging, nonces: taken, pruned: oracles, hasGap: true}, "pruned pruned pruned pruned pruned pruned pruned"},
 		"paid, beyond the index":    {past{verdict: "honored", hasLanded: true, refused: tooLow, nonces: taken, pruned: oracles, hasGap: true}, "nonce_too_low - - pruned pruned pruned pruned"},
 		"replaced":                  {past{isReplaced: true, refused: tooLow, nonces: taken}, replaced + "null null"},
-		"replaced, chain away":      {past{isReplaced: true, refused: tooLow, nonces: taken, away: "ferrow"}, "nonce_too_low nonce_too_low block_full nonce_too_low nonce_too_low - null"},
+		"replaced, chain away":      {past{isReplaced: true, refused: tooLow, nonces: taken, away: "ferrow"}, replaced + "- null"},
 		"replaced, bound, away":     {past{isReplaced: true, refused: refusal.BundleRequired, nonces: taken, away: "ferrow"}, "nonce_too_low - - nonce_too_low"},
 		"replaced, override":        {past{isReplaced: true, refused: lagging, nonces: unknown, isLost: true}, replaced + "null null"},
 		"replaced after a miss":     {past{verdict: "broken", isReplaced: true, refused: refusal.SenderRecovering, nonces: taken}, replaced + "promise_broken broken:missed"},
@@ -216,9 +216,9 @@ func TestEveryEntranceTellsTheFateOfAnOldRequest(t *testing.T) {
 		"missed, override, gap":     {past{verdict: "broken", refused: lagging, nonces: unknown, isOverridden: true, hasGap: true}, "- - - - - - broken:missed"},
 		"renewed, lost":             {past{verdict: "broken", hasLanded: true, refused: tooLow, nonces: taken, isOverridden: true}, paid + "found paid:landed"},
 		"renewed, lost, pruned":     {past{verdict: "broken", hasLanded: true, refused: tooLow, nonces: taken, isOverridden: true, pruned: "ferrow"}, paid + "pruned paid:landed"},
-		"renewed, lost, chain away": {past{verdict: "broken", hasLanded: true, refused: lagging, nonces: unknown, isOverridden: true, away: "ferrow"}, inDoubt + "- paid:open"},
+		"renewed, lost, chain away": {past{verdict: "broken", hasLanded: true, refused: lagging, nonces: unknown, isOverridden: true, away: "ferrow"}, inDoubt + "- paid:unknown"},
 		"late":                      {past{verdict: "broken", atDeadline: true, hasLanded: true, refused: tooLow, nonces: taken}, paid + "found paid:landed"},
-		"late, chain away":          {past{verdict: "broken", atDeadline: true, hasLanded: true, refused: lagging, nonces: taken, away: "ferrow"}, inDoubt + "- paid:open"},
+		"late, chain away":          {past{verdict: "broken", atDeadline: true, hasLanded: true, refused: lagging, nonces: taken, away: "ferrow"}, inDoubt + "- paid:unknown"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := c.start(t)
@@ -334,7 +334,7 @@ func TestABundlesOtherLegIsNotCalledMissedWhileARequestForItWaits(t *testing.T) 
 	other, bundle := common.Hash{1}, oldPromise
 	bundle.Legs = []promise.Leg{oldPromise.Legs[0], {ChainID: ferrow, BlockNumber: 5, TxHash: other}}
 	found := map[string]any{"promise": json.RawMessage(bundle.AppendJSON(nil)), "status": "broken", "missed": 2, "recorded": "0x1"}
-	for want, ofOther := range map[string]refusal.Reason{"paid:landed:missed": refusal.None, "paid:landed:open": refusal.Unavailable} {
+	for want, ofOther := range map[string]refusal.Reason{"paid:landed:missed": refusal.None, "paid:landed:unknown": refusal.Unavailable} {
 		s := newTestNetwork(t)
 		s.serve("oracle-1", jsonrpc.Methods{"keelhaul_findPromise": always(found, nil)})
 		s.serve("ferrow", past{}.chain())
@@ -430,7 +430,7 @@ var exactLookUp = fmt.Sprintf(`[%q,{"exact":true}]`, oldTx.Hash())
 func TestAPlainLookUpCallsNoLegMissedThatHasLandedOrMay(t *testing.T) {
 	for want, p := range map[string]past{
 		"paid:landed":   {verdict: "broken", atDeadline: true, hasLanded: true},
-		"paid:open":     {verdict: "broken", atDeadline: true, away: "ferrow"},
+		"paid:unknown":  {verdict: "broken", atDeadline: true, away: "ferrow"},
 		"broken:missed": {verdict: "broken", atDeadline: true},
 	} {
 		p.start(t).wantGist(t, "/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash()), want)

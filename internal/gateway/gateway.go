@@ -192,9 +192,20 @@ func (g *gateway) Promise(ctx context.Context, r *protocol.Request, reply func(*
 
 // Nonce implements ethrpc.Backend. It asks the leader for the sender's next nonce, and waits for the answer.
 func (g *gateway) Nonce(ctx context.Context, chain int, sender common.Address) (uint64, error) {
+	nonces, err := g.noncesOf(ctx, chain, sender)
+	return nonces.next, err
+}
+
+// FinalNonce implements resolver.Sequencers.
+func (g *gateway) FinalNonce(ctx context.Context, chain int, sender common.Address) uint64 {
+	nonces, _ := g.noncesOf(ctx, chain, sender)
+	return nonces.final
+}
+
+func (g *gateway) noncesOf(ctx context.Context, chain int, sender common.Address) (senderNonces, error) {
 	result, err := g.query(ctx, &protocol.Request{Kind: protocol.KindNonce, Chain: uint8(chain), Sender: sender})
-	nonce, _ := result.(uint64)
-	return nonce, err
+	nonces, _ := result.(senderNonces)
+	return nonces, err
 }
 
 // Balance implements ethrpc.Backend. It asks the leader for an address's pending balance, and waits for the answer.

@@ -111,7 +111,7 @@ var fateNames = map[resolver.Fate]string{
 
 // statusOptions are the second parameter of keelhaul_getTransactionStatus.
 type statusOptions struct {
-	// Exact asks for the stage none and the fate unknown. Without it, they are null and open.
+	// Exact asks for the stage none in place of null.
 	Exact bool
 }
 
@@ -124,14 +124,11 @@ func (o *statusOptions) UnmarshalJSON(text []byte) error {
 }
 
 // describeBreak sets the stage and the legs of a promise whose verdict is broken.
-func (s *transactionStatus) describeBreak(fates []resolver.Fate, options statusOptions) {
+func (s *transactionStatus) describeBreak(fates []resolver.Fate) {
 	s.Stage = "broken"
 	for _, fate := range fates {
 		if fate != resolver.Absent {
 			s.Stage = "paid"
-		}
-		if !options.Exact && fate == resolver.Unknown {
-			fate = resolver.Open
 		}
 		s.Legs = append(s.Legs, fateNames[fate])
 	}
@@ -158,7 +155,7 @@ func (h history) transactionStatus(ctx context.Context, p jsonrpc.Params) (any, 
 	case resolver.Honored:
 		status.Stage = "final"
 	case resolver.Broken:
-		status.describeBreak(h.resolver.FatesOfLegs(ctx, txHash, found), options)
+		status.describeBreak(h.resolver.FatesOfLegs(ctx, txHash, found))
 	default:
 		if isIncluded, err := h.resolver.IsIncluded(ctx, found.Promise); err != nil {
 			return nil, err

@@ -54,7 +54,7 @@ func (r *outcomeReader) replyTo(ended *pipeline.Result) (any, error) {
 	result, err := r.read(kind, &ended.Outcome, ended.Batches, call)
 	switch {
 	case kind == protocol.KindNonce && ended.Outcome.Refusal == refusal.SenderRecovering:
-		return ended.Outcome.NextNonce(), err
+		return noncesIn(&ended.Outcome), err
 	case ended.Outcome.Refusal == refusal.BundleRequired && ended.Tag.Terms.AwaitsRelease7(r.genesis):
 		return nil, errAwaitsRelease7
 	case err != nil:
@@ -66,6 +66,11 @@ func (r *outcomeReader) replyTo(ended *pipeline.Result) (any, error) {
 	}
 	return result, nil
 }
+
+// senderNonces is the result of a nonce query: the sender's next nonce after all open promises, and after the final blocks.
+type senderNonces struct{ next, final uint64 }
+
+func noncesIn(o *protocol.Outcome) senderNonces { return senderNonces{o.NextNonce(), o.FinalNonce} }
 
 // finish answers a request for a promise that the Forwarder has ended. Every refusal of such a request passes through
 // here, whichever method took it.
@@ -160,7 +165,7 @@ func (r *outcomeReader) read(
 	case o.Refusal != refusal.None:
 		return nil, r.refusal(o)
 	case kind == protocol.KindNonce:
-		return o.NextNonce(), nil
+		return noncesIn(o), nil
 	case kind == protocol.KindQuote:
 		return o.Quote, nil
 	case kind == protocol.KindBalance:

@@ -17,7 +17,7 @@ func TestARecoveringSendersNonceComesWithItsRefusal(t *testing.T) {
 		Tag:     &pipeline.Request{Terms: &protocol.Request{Kind: protocol.KindNonce}},
 		Outcome: protocol.Outcome{Refusal: refusal.SenderRecovering, Number: 7},
 	})
-	if nonce != uint64(7) || !errors.Is(err, refusal.SenderRecovering) {
+	if nonce != (senderNonces{next: 7}) || !errors.Is(err, refusal.SenderRecovering) {
 		t.Errorf("got %v and %v", nonce, err)
 	}
 }

@@ -41,7 +41,7 @@ func TestALegIsNotCalledPrunedWhileItsIndexMayKnowIt(t *testing.T) {
 	s.serve("oracle-1", p.oracle("oracle-1"))
 	s.serve("ferrow", chain)
 	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 2, script: p.decide})
-	s.wantGist(t, "/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash()), "paid:open")
+	s.wantGist(t, "/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash()), "paid:unknown")
 }
 
 func TestADistantExpiryDeniesNoPromiseThatAnOverrideMayHaveLost(t *testing.T) {
@@ -91,4 +91,34 @@ func TestALostBlockIsNeitherAwaitedNorTakenForAMiss(t *testing.T) {
 	s.wantGist(t, "/", "keelhaul_getTransactionStatus", exactLookUp, "paid:pruned")
 	s.wantGist(t, "/chain/ferrow", "eth_sendRawTransaction", "["+quoted(oldTx)+"]", "pruned")
 	s.wantGist(t, "/chain/ferrow", "eth_getTransactionByHash", fmt.Sprintf("[%q]", oldTx.Hash()), "lost")
+}
+
+// Guarantees: G40.
+func TestAReceiptBeyondTheChainsIndexIsNotNullWhileAnArchiveKnowsIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		past
+		isIndexed bool
+		want      string
+	}{
+		"in the record":    {past{verdict: "honored"}, false, "pruned"},
+		"in an archive":    {past{verdict: "honored", pruned: "oracle-1"}, false, "pruned"},
+		"landed just now":  {past{verdict: "honored"}, true, "null"},
+		"missed":           {past{verdict: "broken"}, false, "null"},
+		"never sent":       {past{}, false, "null"},
+		"beyond all nodes": {past{verdict: "honored", pruned: "oracle-1 oracle-2"}, false, "null"},
+	} {
+		s, chain := newTestNetwork(t), c.chain()
+		chain["eth_getHeaderByNumber"], chain["keelhaul_isIndexedFrom"] = always(nil, refusal.Pruned), always(c.isIndexed, nil)
+		s.serve("ferrow", chain)
+		s.serve("oracle-1", c.oracle("oracle-1"))
+		s.serve("oracle-2", c.oracle("oracle-2"))
+		if got := s.post("/chain/ferrow", "eth_getTransactionReceipt", fmt.Sprintf("[%q]", oldTx.Hash())).gist(); got != c.want {
+			t.Errorf("%s: the receipt is %s, and not %s", name, got, c.want)
+		}
+	}
+}
+
+func TestAClientWithOneURLCanReadAWithdrawalsTransaction(t *testing.T) {
+	s := past{hasLanded: true}.start(t)
+	s.wantGist(t, "/", "keelhaul_readChain", fmt.Sprintf(`["ferrow","eth_getTransactionByHash",[%q]]`, oldTx.Hash()), "found")
 }

@@ -10,7 +10,9 @@ import (
 )
 
 // readsOfAnyChain are the reads with which a client signs a leg, and learns its fate.
-var readsOfAnyChain = []string{"eth_getTransactionCount", "eth_getTransactionReceipt", "eth_getBlockByNumber", "keelhaul_estimateCalls"}
+var readsOfAnyChain = []string{
+	"eth_getTransactionCount", "eth_getTransactionReceipt", "eth_getTransactionByHash", "eth_getBlockByNumber", "keelhaul_estimateCalls",
+}
 
 // readChainMethod returns keelhaul_readChain, which serves clients that can call only one URL. A transport of viem is one.
 func (g *gateway) readChainMethod() jsonrpc.Method {

@@ -65,6 +65,15 @@ func (m *slotMemory) final(chain int) (block promise.BlockNumber, isKnown bool) 
 // IsClosed implements ethrpc.Backend.
 func (g *gateway) IsClosed(chain int) bool { return g.slots.isClosed[chain].Load() }
 
+// ClosedBy implements ethrpc.Backend.
+func (g *gateway) ClosedBy(chain int) protocol.Closure {
+	heard := g.pipeline.Heard()
+	if heard == nil || chain >= len(heard.Slots) || heard.Slots[chain].Restarting || heard.Slots[chain].Closure == protocol.LogIsStalled {
+		return protocol.NotClosed
+	}
+	return heard.Slots[chain].Closure
+}
+
 // OpenBlock implements ethrpc.Backend.
 func (g *gateway) OpenBlock(chain int) promise.BlockNumber {
 	if heard := g.pipeline.Heard(); heard != nil && chain < len(heard.Slots) && heard.Slots[chain].Accepting {

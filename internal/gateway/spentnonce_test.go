@@ -11,7 +11,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // The chain may lack the legs of the last receipts, so the nonce that it holds proves nothing.
@@ -90,13 +89,20 @@ func TestANonceThatAFinalBlockHasUsedIsTooLowAlthoughTheNextIsInDoubt(t *testing
 	}
 }
 
+// Guarantees: G11.
 func TestAWalletsRepeatOfABrokenPromiseIsToldOfItsSpentNonceWhileItsChainIsAway(t *testing.T) {
-	s := past{verdict: "broken", isReplaced: true, refused: refusal.SenderRecovering, nonces: protocol.NoncesTaken, away: "ferrow"}.start(t)
-	answer := s.post("/chain/ferrow", "eth_sendRawTransaction", "["+quoted(oldTx)+"]")
-	knownbug.Expect(t, 4056, func() error {
-		if answer.gist() != "nonce_too_low" {
-			return fmt.Errorf("the answer is %s", answer.gist())
+	p := past{verdict: "broken", isReplaced: true, refused: refusal.SenderRecovering, nonces: protocol.NoncesTaken}
+	for finalNonce, want := range []string{"sender_recovering", "nonce_too_low"} {
+		for _, ofNext := range []refusal.Reason{refusal.None, refusal.SenderRecovering} {
+			s := newTestNetwork(t)
+			s.serve("oracle-1", p.oracle("oracle-1"))
+			s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 2, script: func(r *protocol.Request) protocol.Outcome {
+				if r.Kind == protocol.KindNonce {
+					return protocol.Outcome{Refusal: ofNext, Number: 2, FinalNonce: uint64(finalNonce)}
+				}
+				return p.decide(r)
+			}})
+			s.wantGist(t, "/chain/ferrow", "eth_sendRawTransaction", "["+quoted(oldTx)+"]", want)
 		}
-		return nil
-	})
+	}
 }

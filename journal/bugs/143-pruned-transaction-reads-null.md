@@ -20,6 +20,9 @@
   `TestAResendOfAPrunedTransactionIsNotToldThatItsNonceIsTooLow`. For an older resend,
   `TestNobodyIsToldThatAnotherTransactionHasANonceFromBeyondTheIndex`.
   `TestALargerIndexReachesFurtherBackAndEachSaysHowFar`.
+- **Later:** Once a chain's index has dropped blocks, a gateway asks the oracles before it answers null, and says `pruned` if one of them, such as
+  an archive, shows the transaction in such a block. A null then costs two more reads of the chain, and a search of the record unless the leg is in an open block.
+  `TestAReceiptBeyondTheChainsIndexIsNotNullWhileAnArchiveKnowsIt` shows it.
 - **Why it is a limit:** Every disk has a bound, and by the count above no bounded index tells all old hashes from new ones. The operator sets
   that bound with `index_mib`, and can make it last for years. An index knows how far back it reaches, and look-ups that
   need more say so. Only Ethereum's own methods have no room for that, and answer null.

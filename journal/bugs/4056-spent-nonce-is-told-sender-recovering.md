@@ -1,6 +1,6 @@
 # 4056. A nonce that a final block had used got `sender_recovering`, after 5 s
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
 - **Known issue:** While its chain is away, a wallet that repeats a broken promise's transaction gets `sender_recovering`, although a final block has used its nonce.
 - **Found by:** an independent check
@@ -9,9 +9,9 @@
 - **Cause:** The gateway waited for a sure `expectedNonce`, and gave up the whole reason when none came.
 - **Fix:** The book says that a final block has used the nonce, and the gateway answers `nonce_too_low` at once, without
   `expectedNonce`. A wallet gets that once a node has ruled out that its own transaction is the one in the block.
-- **Cost:** One more field in the leader's answer. A wallet that repeats a broken promise's transaction still gets
-  `sender_recovering` while its chain cannot give the sender's nonce, because the book then answers with that promise, and not with
-  a refusal.
+  The repeat of a broken promise gets that promise from the book, and no refusal. So the answer to a nonce query also has the sender's
+  nonce after the final blocks, which the gateway uses while the chain cannot tell.
+- **Cost:** Two more fields in the leader's answer, and one more query for such a repeat.
 - **Test:** `TestARefusalSaysIfAFinalBlockHasUsedItsNonceWhileTheNextIsInDoubt` and
   `TestANonceThatAFinalBlockHasUsedIsTooLowAlthoughTheNextIsInDoubt`.
-  `TestAWalletsRepeatOfABrokenPromiseIsToldOfItsSpentNonceWhileItsChainIsAway` is expected to fail.
+  For the repeat, `TestAWalletsRepeatOfABrokenPromiseIsToldOfItsSpentNonceWhileItsChainIsAway`.

@@ -1,6 +1,6 @@
 # 4402. The book gives up a tried request's place before its next attempt
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
 - **Known issue:** If an EVM chain's engine stands still for 1.5 s, or has over 100 costly calls to try, just as the wait of a request with
   `mustSucceed` ends, the sender's next request gets `nonce_too_high`, and must be sent again (G12).
@@ -10,6 +10,8 @@
   With 150 costly calls that waited for one block, it was 26 of 300, on busy cores.
 - **Cause:** The book keeps the place for 2 s, but a gateway waits out a restart for up to 3.5 s, and may wait for a place in its lane. And a failed trial ends the place, though
   a gateway repeats one that could not be made.
-- **Fix:** The time in which a chain restarts does not count. For the rest, a `protocol.Trial` must say whether it has reverted or could
-  not be made. Keeping the place after both would hold up the sender for 2 s after every true revert.
-- **Test:** `TestRequestsWaitInTheBookBehindTheNextAttemptOfATriedOne`. `TestAPlaceOutlastsATrialThatCouldNotBeMade` is expected to fail.
+- **Fix:** An attempt says whether it is the gateway's last, and the book keeps the place until that one, or until the gateway's time for the
+  request is over. A true revert is a last attempt, so it holds up nobody. The special case for restarts is gone.
+- **Cost:** One bit in a trial, which only a request that may wait has, and so only after `finish-upgrade`. If a gateway gives a request up in
+  its lane, the sender's later requests on that connection wait up to 4 s longer.
+- **Test:** `TestRequestsWaitInTheBookBehindTheNextAttemptOfATriedOne` and `TestTheBookKnowsWhetherAndHowLongAnAttemptMayFollow`.

@@ -12,6 +12,7 @@ import { UnknownCalls } from './outcome.js'
 import { Turns } from './pacing.js'
 import { Payer, type Payout, type PayoutOptions, type Payouts } from './payout.js'
 import { cloneCalls, Pipeline } from './pipeline.js'
+import { unlessExposed } from './plain-http.js'
 import { prepareQuote, type Quote } from './quote.js'
 import { type Call, cloneSendOptions, type SendOptions } from './sign.js'
 import { reportSplit, type Split } from './split.js'
@@ -106,7 +107,8 @@ export type KeelhaulActions = {
    *
    * Without `calls`, no part of a bundle is sent alone, unless the rest has landed. So the error is `malformed` if another sender's
    * leg is given, if the promise of bound legs has others that have not landed, or if nothing shows that bound legs are a whole
-   * bundle. Bound legs are bound again, and keep their beneficiary and penalty as far as this client or their promise tells those.
+   * bundle. Bound legs are bound again, and keep the beneficiary of their promise. They keep the penalty that was asked for them if this
+   * client has signed them, since a promise does not tell that.
    *
    * A promise cannot be withdrawn, so originals that have one win unless it breaks. This returns only if the new
    * transactions have won. Otherwise it throws a `NotReplacedError`: with `already_included` if an original has landed, and
@@ -211,7 +213,8 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
   return (client: Pick<Client, 'account' | 'transport'>): { keelhaul: KeelhaulActions } => {
     const { transport } = client
     const access = config.gateways ? config : { ...config, fetchOptions: config.fetchOptions ?? transport.fetchOptions }
-    const pool = config.gateways ? new EndpointPool(config.gateways, access) : new EndpointPool([gatewayOf(transport.url)], access, transport)
+    const urls = unlessExposed(config.gateways ?? [gatewayOf(transport.url)])
+    const pool = new EndpointPool(urls, access, config.gateways ? undefined : transport)
     const recordPool = config.settlement ? new EndpointPool(config.settlement, sharedAccess(access)) : pool
     const record = new SettlementRecord(recordPool)
     const turns = new Turns(maxBatches)

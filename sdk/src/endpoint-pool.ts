@@ -6,6 +6,7 @@ import { type Access, Link, sharedAccess } from './link.js'
 import { isOfOlderRelease } from './outcome.js'
 import { Overflow } from './overflow.js'
 import { pacer, sleep, Turns } from './pacing.js'
+import { acceptsExposure, isExposed } from './plain-http.js'
 import { attemptTimeoutMs, post, StatusError, type Urgency } from './post.js'
 import { toJson } from './receipt.js'
 
@@ -125,8 +126,8 @@ export class EndpointPool {
 
   /**
    * Replaces the gateways that are tried after the given URLs. The listed gateways get the API key of the first given
-   * URL, and nothing else of it, which may be meant for a proxy. If that URL uses TLS, then a listed gateway that does
-   * not is left out. A Bearer token is an API key if it has the form of one, or if a gateway has named its hash. That a
+   * URL, and nothing else of it, which may be meant for a proxy. A listed gateway that is less secure than that
+   * URL is left out. A Bearer token is an API key if it has the form of one, or if a gateway has named its hash. That a
    * gateway has got some key would not do, because a proxy may have exchanged the token for a key of its own.
    */
   setListed({ gateways, apiKeyId }: Listing) {
@@ -141,6 +142,7 @@ export class EndpointPool {
       .filter((url) => URL.canParse(url))
       .map((url) => new URL(query, url))
       .filter((url) => url.protocol === 'https:' || url.protocol === first.protocol)
+      .filter((url) => !isExposed(url) || isExposed(first) || acceptsExposure(first))
       .filter((url) => !given.some((known) => known.host === url.host))
       .map(({ href }) => this.links.find(({ id }) => id === href) ?? new Link(href, sharedAccess(this.access)))
     this.links = [...this.given, ...byRank(others)]
@@ -342,7 +344,8 @@ async function send<T>(link: Link, method: Method, calls: RpcCall<T>[], isRetry:
     } catch (error) {
       call.outcome = { error: error as Error }
       if (error instanceof InvalidReceiptError || error instanceof NetworkReplacedError) call.rejection = error
-      call.isTurnedAway = (isWholeRefusal && isWrongRequest(error)) || isOfOlderRelease(error)
+      const mayBeOfMessage = link.blursObjections && isReason(error, 'malformed', 'too_large')
+      call.isTurnedAway = mayBeOfMessage || (isWholeRefusal && isWrongRequest(error)) || isOfOlderRelease(error)
       if (call.isTurnedAway) Object.assign(error as KeelhaulError, { turnedAway: true })
       const wouldRepeat = call.isTurnedAway || error instanceof InvalidReceiptError || isForgotten(error)
       if (wouldRepeat) call.ruledOut.add(link)

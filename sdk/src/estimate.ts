@@ -1,6 +1,6 @@
 import type { Address, Hex } from 'viem'
 import type { EndpointPool } from './endpoint-pool.js'
-import { isTransient, KeelhaulError } from './errors.js'
+import { isReason, isTransient, KeelhaulError } from './errors.js'
 import type { Network } from './network.js'
 import { parseQuantity } from './receipt.js'
 
@@ -10,8 +10,6 @@ type Requests = (readonly Unestimated[])[]
 type Estimate = { gas?: Hex; error?: string; revert?: Hex }
 type Place = { call: Unestimated; request: number; leg: number }
 
-/** The gas limit of a payment whose recipient may have code. It is `UnestimatedGas` of internal/core/api. */
-export const unestimatedGas = 84_000n
 /** For how many single requests in a row a chain must give no estimate before it is asked no more. */
 const outageAfter = 2
 /** The error of the requests in a question that has failed as a whole. Any one of them may be to blame, or their number. */
@@ -63,9 +61,8 @@ export async function estimateInOrder(requests: Requests, together: (some: Reque
 /** Asks one question for each chain, in which every call runs after all those before it. */
 async function estimateTogether(pool: EndpointPool, network: Network, from: Address, requests: Requests, failures: Failures) {
   const errors: unknown[] = requests.map(() => undefined)
-  const needsEstimate = ({ call }: Place) => call.gas === undefined && (call.data ?? '0x') !== '0x'
   // A sender has no code.
-  const lacksGas = (place: Place) => needsEstimate(place) || (place.call.gas === undefined && String(place.call.to).toLowerCase() !== from.toLowerCase())
+  const lacksGas = ({ call }: Place) => call.gas === undefined && ((call.data ?? '0x') !== '0x' || String(call.to).toLowerCase() !== from.toLowerCase())
   const all = requests.flatMap((calls, request) => calls.map((call, leg): Place => ({ call, request, leg })))
   const estimateOn = async (chain: string) => {
     const places = all.filter(({ call }) => call.chain === chain)
@@ -78,10 +75,8 @@ async function estimateTogether(pool: EndpointPool, network: Network, from: Addr
       })
     const failed = failures.get(chain) ?? []
     const isOutage = failed.length >= outageAfter
-    const mustAnswer = places.some(needsEstimate)
     const areSeveral = !isOutage && new Set(places.filter(lacksGas).map(({ request }) => request)).size > 1
-    // Payments without data hardly wait. They then get gas to spare, and the sequencers say what is wrong with the chain.
-    const method = { name: 'keelhaul_estimateCalls', path: `chain/${chain}`, urgent: true, brief: !mustAnswer || areSeveral || failed.length > 0 }
+    const method = { name: 'keelhaul_estimateCalls', path: `chain/${chain}`, urgent: true, brief: areSeveral || failed.length > 0 }
     try {
       if (isOutage) throw failed.at(-1)
       const planned = places.map(({ call: { to, value, data, gas } }) => ({ to, value: BigInt(value ?? 0), data, gas: BigInt(gas ?? 0) }))
@@ -97,11 +92,8 @@ async function estimateTogether(pool: EndpointPool, network: Network, from: Addr
       failures.delete(chain)
     } catch (error) {
       if (!areSeveral && isTransient(error)) failures.set(chain, [...failed, error])
-      for (const place of places.filter(lacksGas)) {
-        if (areSeveral && mustAnswer) errors[place.request] ??= askFewer
-        else if (needsEstimate(place)) errors[place.request] ??= error
-        else place.call.gas = unestimatedGas
-      }
+      const mayBlameSome = areSeveral && !isReason(error, 'chain_lagging')
+      for (const place of places.filter(lacksGas)) errors[place.request] ??= mayBlameSome ? askFewer : error
     }
   }
   await Promise.all(network.chains.filter(({ engine }) => engine === 'evm').map(({ name }) => estimateOn(name)))

@@ -1,7 +1,7 @@
 import { type Address, type Hash, type Hex, keccak256 } from 'viem'
 import { max } from './amounts.js'
 import { hasFixedEnd, type Naming, nameBlocks, unnamedChains } from './blocks.js'
-import { isBound } from './bundle.js'
+import { bindingOf, isBound } from './bundle.js'
 import { absoluteOptions, isRelative, SequencersClock } from './clock.js'
 import { callTimeoutMs, type EndpointPool, type Listing, type Outcome, RpcCall } from './endpoint-pool.js'
 import {
@@ -17,7 +17,7 @@ import { estimateCalls, type Unestimated } from './estimate.js'
 import { chainById, isSameNetwork, type Network, parseNetwork, parseSlot, type Slot, withChainsOf } from './network.js'
 import { HeldNonces } from './nonces.js'
 import { haveSameCover, haveSameLimits, type Options, type Request, unmetOption } from './options.js'
-import { asUnknown } from './outcome.js'
+import { asUnknown, maxUnresolved } from './outcome.js'
 import { hashBatch, parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
 import { type NewReceipt, parseResults } from './results.js'
 import { Turns } from './pacing.js'
@@ -58,6 +58,8 @@ export class Gateways {
   private readonly unresolved = new RecentRequests()
   /** The bound requests that this client has signed, and that have failed. A repeat needs the blocks that they are bound to. */
   private readonly refusedBundles = new RecentRequests()
+  /** By their bundle's hash, the terms of the bound requests that this client has signed with a beneficiary or a penalty. */
+  private readonly covers = new Map<Hash, Options>()
   private readonly clock = new SequencersClock((options) => this.slots(options))
   readonly heldNonces = new HeldNonces(this, (request) => this.unresolved.find(request) !== undefined)
   private readonly lookupTurns = new Turns(maxLookups)
@@ -143,6 +145,7 @@ export class Gateways {
     const explainErrors = async () => {
       const lookups = { pool: this.pool, network: this.known as Network, endMs: Date.now() + callTimeoutMs }
       for (const { request, copies, call } of sendings) {
+        if (areNew) this.rememberCover(request)
         if (!call.outcome.error)
           call.outcome = checkOptions(lookups.network, call.outcome.result, { ...copies.sent, blocks: copies.wanted }, belowFloor.get(call.outcome.result))
         let error = call.outcome.error as KeelhaulError | undefined
@@ -171,6 +174,19 @@ export class Gateways {
   /** Returns the options with which this client has sent a request that has ended in an error, if it remembers them. */
   sentOptions(request: Request): Options | undefined {
     return (this.refusedBundles.find(request) ?? this.unresolved.find(request))?.sent
+  }
+
+  /** Returns the beneficiary and the penalties with which this client has signed a bound transaction, if it remembers any. */
+  coverOf(tx: Hex): Options {
+    return { ...this.covers.get(bindingOf(tx) ?? '0x') }
+  }
+
+  private rememberCover({ txs: [first], beneficiary, penalty, minPenalty }: Request) {
+    const binding = first && (beneficiary ?? penalty ?? minPenalty) != null && bindingOf(first)
+    if (!binding) return
+    this.covers.set(binding, { beneficiary, penalty, minPenalty })
+    const [oldest] = this.covers.keys()
+    if (oldest && this.covers.size > maxUnresolved) this.covers.delete(oldest)
   }
 
   /** Returns how a request is sent. If an earlier call with the same options is remembered, it keeps that one's limits. */

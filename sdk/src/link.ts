@@ -65,6 +65,11 @@ export class Link {
     this.viem = transport && new ViemRoute(transport, (init) => this.fetchDirectly(undefined, init))
   }
 
+  /** Whether an objection to a whole message looks like the answer to one of its calls, as it does through viem's transport. */
+  get blursObjections(): boolean {
+    return this.viem?.isNeeded ?? false
+  }
+
   /** Sends a request to the node's URL, or to a path below it. */
   async fetch(path: string | undefined, init: RequestInit): Promise<Response> {
     if (this.viem?.isNeeded) return this.viem.fetch(path, init)

@@ -98,6 +98,8 @@ export class Payer {
     if (!(typeof nonce === 'bigint' || Number.isSafeInteger(nonce)) || typeof (options.amount ?? 0n) !== 'bigint')
       throw new KeelhaulError('malformed', 'malformed: amount is a bigint, and nonce a whole number')
     const isRepeat = options.nonce !== undefined
+    if (options.tag && !isRepeat)
+      throw new KeelhaulError('malformed', "malformed: give a tag only with the nonce, which an error has as `expectedNonce`")
     const { chain, amount, to = signer.address } = options
     const fits = ({ sent, amount: earlier }: Repeatable<Sent>) =>
       !!sent && (sent.chain ?? chain) === chain && sent.to.toLowerCase() === String(to).toLowerCase() && (amount ?? earlier) === earlier

@@ -3,7 +3,6 @@ import { max } from './amounts.js'
 import { hasFixedEnd } from './blocks.js'
 import type { Outcome } from './endpoint-pool.js'
 import { isTransient, isReason, KeelhaulError } from './errors.js'
-import { unestimatedGas } from './estimate.js'
 import { type Fees, withHeadroom } from './fees.js'
 import type { Gateways, TimedRequest } from './gateways.js'
 import { type Options, refuseUnknown } from './options.js'
@@ -117,15 +116,12 @@ export class Pipeline {
   private async sendBatch(batch: Queued[]) {
     const pace = pacer()
     let pending: SignedRequest[] = []
-    // The promised state may have what a replacement replaces. So only its payments are estimated, and a failure there says nothing.
+    // The promised state may have what a replacement replaces. So only its payments are estimated.
     const toEstimate = batch.map(({ calls, nonces }) => (nonces ? calls.filter(({ data = '0x' }) => data === '0x') : calls))
     const unestimated = await this.gateways.estimate(this.account.address, toEstimate)
     for (const [i, queued] of batch.entries()) {
       await pace()
-      if (unestimated[i] && queued.nonces) {
-        const { chains } = await this.gateways.network()
-        for (const call of toEstimate[i] ?? []) if (chains.some(({ name, engine }) => name === call.chain && engine === 'evm')) call.gas ??= unestimatedGas
-      } else if (unestimated[i]) {
+      if (unestimated[i]) {
         queued.reject(unestimated[i])
         continue
       }

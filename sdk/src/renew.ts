@@ -37,7 +37,7 @@ async function termsOfWholeBundle({ gateways, findPromise }: Lookups, txs: Hex[]
   for (const terms of [{}, { beneficiary, penalty, minPenalty }, given, gateways.sentOptions({ txs }) ?? {}])
     if (keccak256(await bundleOf({ ...terms, txs }).catch(() => '0x' as const)) === bindings[0]) return terms
   const isMarked = areMarkedWhole(txs.map((tx) => parseTransaction(tx)))
-  const terms: Options = {}
+  const terms = gateways.coverOf(txs[0] as Hex)
   for (const [i, hash] of hashes.entries()) {
     if (bindings.indexOf(bindings[i]) < i) continue
     // An outage of the oracles must not hold marked legs up.
@@ -46,7 +46,7 @@ async function termsOfWholeBundle({ gateways, findPromise }: Lookups, txs: Hex[]
     })
     if (!status && isMarked) break
     if (!status?.promise.legs.every(({ txHash }, j) => hashes.includes(txHash) || status.legs?.[j] === 'landed')) throw partOfBundle()
-    if (status.promise.legs[0]?.txHash === hashes[0]) terms.beneficiary = status.promise.beneficiary
+    terms.beneficiary ??= status.promise.beneficiary
   }
   return terms
 }

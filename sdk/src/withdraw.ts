@@ -1,6 +1,6 @@
 import { type Address, type Hash, type Hex, keccak256, type LocalAccount, stringToHex, toHex } from 'viem'
 import type { EndpointPool } from './endpoint-pool.js'
-import { isOver, isReason, isReplaced, isTransient, KeelhaulError } from './errors.js'
+import { isForgotten, isOver, isReason, isReplaced, isTransient, KeelhaulError } from './errors.js'
 import { isSpent } from './fates.js'
 import type { Fees } from './fees.js'
 import type { Gateways } from './gateways.js'
@@ -211,8 +211,8 @@ export class Withdrawer {
     const read = (tx: { maxFeePerGas?: Hex; maxPriorityFeePerGas?: Hex } | null) =>
       tx && (tx.maxFeePerGas && tx.maxPriorityFeePerGas ? tagOf(BigInt(tx.maxPriorityFeePerGas), BigInt(tx.maxFeePerGas)) : undefined)
     const tag = await this.services.pool.call({ name: 'eth_getTransactionByHash', path: `chain/${chain}` }, read, txHash).catch((error) => {
-      if (isTransient(error)) throw error
-      return null
+      if (isForgotten(error)) return null
+      throw isTransient(error) ? error : asUnknown(error)
     })
     if (tag === 0n) throw untagged(nonce)
     if (tag !== null) return tag

@@ -33,7 +33,7 @@ test('a wrong call is refused by itself', async (t) => {
 })
 
 describe('a question that fails as a whole spoils no request', { concurrency: true }, () => {
-  const cases = [[5, 'unavailable', 50_000n, 50_000n], [3, 'rate_limited', 50_000n, 50_000n], [0, 'unavailable', 84_000n, 'unavailable']] as const
+  const cases = [[5, 'unavailable', 50_000n, 50_000n], [3, 'rate_limited', 50_000n, 50_000n], [0, 'unavailable', 'unavailable', 'unavailable'], [0, 'chain_lagging', 'chain_lagging', 'chain_lagging']] as const
   for (const [most, failure, ofPayment, ofOther] of cases)
     test(`${failure} above ${most}`, async (t) => {
       const calls = Array.from({ length: 30 }, (_, i) => (i % 2 ? { data: '0x01' } : {}))
@@ -46,14 +46,14 @@ describe('a question that fails as a whole spoils no request', { concurrency: tr
 const original = () => signer.signTransaction({ chainId: Number(chainId), to, gas: 21_000n, maxFeePerGas: 10n ** 8n })
 
 test('a payment that replaces another is estimated', async (t) => {
-  for (const [estimate, gas] of [[{ gas: 50_000n }, 50_000n], [{ error: 'execution reverted' }, 84_000n]]) {
+  for (const [estimate, gas] of [[{ gas: 50_000n }, 50_000n], [{ error: 'execution reverted' }, 'would_revert']]) {
     const keelhaul = connect(await new TinyNetwork().serve(t, {
       keelhaul_network: () => withEvm,
       keelhaul_estimateCalls: () => [estimate],
       keelhaul_promise: () => 'insufficient_funds',
     }))
     const error = await keelhaul.replace({ txs: [await original()], ...step(1n) }).catch((error) => error)
-    assert.equal(parseTransaction(error.replacement.txs[0]).gas, gas)
+    assert.equal(error.replacement?.txs[0] ? parseTransaction(error.replacement.txs[0]).gas : error.reason, gas)
   }
 })
 

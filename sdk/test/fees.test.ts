@@ -172,6 +172,7 @@ describe('repricing', () => {
       [{}, { maxGasPrice: gwei }, {}],
       [3n * gwei, 'underpriced', 'nonce_too_high'],
     ],
+    ['no gateway gets over 100 gwei unasked', new Market(flat(gwei), 900n * gwei), [{}], [100n * gwei]],
     [
       'a price above the default ceiling is not paid',
       new Market(flat(defaultMaxGasPrice + 1n), baseFee),

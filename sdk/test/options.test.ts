@@ -229,6 +229,6 @@ test('an EVM chain is asked for the nonce of a sender, which waits for no execut
     },
   })
   const { keelhaul } = createClient({ account, transport: http(url) }).extend(keelhaulActions())
-  await assert.rejects(keelhaul.send({ calls: [{ chain: '1', to: zeroAddress }] }), { reason: 'malformed' })
+  await assert.rejects(keelhaul.send({ calls: [{ chain: '1', to: zeroAddress, gas: 21_000n }] }), { reason: 'malformed' })
   assert.deepEqual(blocks, [{ blockNumber: 'pending', isSender: true }])
 })

@@ -199,6 +199,22 @@ test('a renewal keeps the terms that its client has bound', async (t) => {
   assert.deepEqual(renewed, [terms])
 })
 
+test("a renewal of one missed leg keeps its bundle's cover", async (t) => {
+  const network = new TinyNetwork()
+  let status: unknown = null
+  const gateway = await network.serve(t, { keelhaul_getTransactionStatus: () => status })
+  const [keelhaul, terms] = [connect(gateway), { beneficiary: another, minPenalty: 7n }]
+  const receipt = await keelhaul.send({ calls: [{ chain: '1', to }, { chain: '1', to }], ...terms })
+  const txs = network.landed.slice(1)
+  status = { stage: 'paid', paid: 1n, legs: ['landed', 'missed'], receipt: serializeReceipt(receipt) }
+  const renewed: object[] = []
+  for (const client of [keelhaul, connect(gateway)]) {
+    network.landed.length = 1
+    await client.replace({ txs, onSigned: ({ beneficiary, minPenalty }) => void renewed.push({ beneficiary, minPenalty }) })
+  }
+  assert.deepEqual(renewed, [terms, { beneficiary: another, minPenalty: undefined }])
+})
+
 test('each cancellation signs a transaction of its own', async (t) => {
   const keelhaul = connect(await new TinyNetwork().serve(t, { keelhaul_promise: () => 'insufficient_funds' }))
   const txs = [await signer.signTransaction({ ...payment, maxFeePerGas: 540_000_000n, maxPriorityFeePerGas: 500_000_000n })]

@@ -34,7 +34,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/gethtest"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -234,7 +233,7 @@ func TestAnEVMChainEstimatesNothingThatItWouldRefuse(t *testing.T) {
 	}
 }
 
-func TestAPaymentWhoseRecipientAPromisedLegMayCreateGetsGasToSpare(t *testing.T) {
+func TestOnlyAPaymentWhoseRecipientAPromisedLegMayCreateWaitsForIt(t *testing.T) {
 	r := newGethReadsRig(t)
 	r.sealCreations("00")
 	var running sync.WaitGroup
@@ -243,27 +242,21 @@ func TestAPaymentWhoseRecipientAPromisedLegMayCreateGetsGasToSpare(t *testing.T)
 	outlook := r.Outlook()
 	r.engine.Follow(outlook)
 	Want(t, "error", r.engine.AwaitPending(t.Context(), outlook.Cursor), nil)
-	calls := []jsonObject{{"to": Carol, "value": "0x1"}, {"to": Alice.Address, "value": "0x1"}}
-	estimate := func(promised protocol.Cursor) (estimates []apitypes.Estimate) {
+	estimate := func(promised protocol.Cursor, to common.Address) (any, error) {
 		params := jsonrpc.Params{}
-		for _, param := range []any{promised, "keelhaul_estimateCalls", []any{Alice.Address, calls}} {
+		for _, param := range []any{promised, "keelhaul_estimateCalls", []any{Alice.Address, []jsonObject{{"to": to, "value": "0x1"}}}} {
 			encoded, _ := json.Marshal(param)
 			params = append(params, encoded)
 		}
-		answer, err := r.methods["keelhaul_atPending"](t.Context(), params)
-		Want(t, "error", err, nil)
-		return answer.([]apitypes.Estimate)
+		return r.methods["keelhaul_atPending"](t.Context(), params)
 	}
-	behind := estimate(protocol.Cursor{Block: r.Sealed() + 1, Next: 1})
-	Want(t, "the gas for an unused address", behind[0].Gas, apitypes.UnestimatedGas)
-	Want(t, "the gas for one with a nonce", behind[1].Gas, 21_000)
-	knownbug.Expect(t, 4046, func() error {
-		const fourNewSlots = 21_000 + 4*22_100
-		if behind[0].Gas < fourNewSlots {
-			return errors.New("the payment runs out of gas if the promised leg creates a contract that fills four slots when it is paid")
-		}
-		return nil
-	})
+	const plain = "[{0x5208 { 0x}}] <nil>"
+	notRun := protocol.Cursor{Block: r.Sealed() + 1, Next: 1}
+	Want(t, "the estimate for an unused address", fmt.Sprint(estimate(outlook.Cursor, Carol)), plain)
+	Want(t, "the estimate for an address with a nonce, behind a leg", fmt.Sprint(estimate(notRun, Alice.Address)), plain)
+	if guess, err := estimate(notRun, Carol); !errors.Is(err, refusal.Unavailable) {
+		t.Errorf("before a leg has run that may create its recipient, a payment gets %v, and %v", guess, err)
+	}
 }
 
 func TestAnAccessListTellsHowItsCallFails(t *testing.T) {

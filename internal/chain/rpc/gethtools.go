@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -131,11 +130,7 @@ func (r *gethReads) callBundle(ctx context.Context, p jsonrpc.Params) (any, erro
 	})
 }
 
-// paymentWait is how long the estimate of a payment waits for the promised legs, of which one may create its recipient.
-const paymentWait = 250 * time.Millisecond
-
-// estimateCalls answers keelhaul_estimateCalls(from, calls). Calls without data hardly wait for others' legs, and take no turn,
-// unless a recipient has code.
+// estimateCalls answers keelhaul_estimateCalls(from, calls). Calls without data take no turn, unless a recipient has code.
 func (r *gethReads) estimateCalls(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var from common.Address
 	var calls []apitypes.PlannedCall
@@ -158,8 +153,8 @@ func (r *gethReads) estimateCalls(ctx context.Context, p jsonrpc.Params) (any, e
 	})
 }
 
-// estimatePayments returns the estimates of calls without data, or nil if any of them runs code. A recipient that a leg which has not
-// run yet may create gets gas to spare.
+// estimatePayments returns the estimates of calls without data, or nil if any of them runs code. It waits for the promised legs
+// only if a recipient has no nonce, since any of them may create a contract there.
 func (r *gethReads) estimatePayments(ctx context.Context, calls []apitypes.PlannedCall) ([]apitypes.Estimate, error) {
 	recipients, estimates := make([]common.Address, len(calls)), make([]apitypes.Estimate, len(calls))
 	for i, call := range calls {
@@ -174,12 +169,12 @@ func (r *gethReads) estimatePayments(ctx context.Context, calls []apitypes.Plann
 	} else if json.Unmarshal(text, &haveNonces) != nil || len(haveNonces) != len(calls) {
 		return nil, refusal.Unavailable.Because("the engine of %s has answered for other recipients", r.rules.Name)
 	}
-	briefly, cancel := context.WithTimeout(ctx, paymentWait)
-	defer cancel()
-	isBehind := slices.Contains(haveNonces, false) && r.awaitPending(briefly) != nil
 	for i, call := range calls {
-		if estimates[i].Gas = cmp.Or(call.Gas, hexutil.Uint64(params.TxGas)); call.Gas == 0 && isBehind && !haveNonces[i] {
-			estimates[i].Gas = apitypes.UnestimatedGas
+		estimates[i].Gas = cmp.Or(call.Gas, hexutil.Uint64(params.TxGas))
+	}
+	if slices.Contains(haveNonces, false) {
+		if err := r.awaitPending(ctx); err != nil {
+			return nil, err
 		}
 	}
 	if haveCode, err := r.callEngine(ctx, engineapi.MethodHaveCode, recipients); err != nil || string(haveCode) != "false" {

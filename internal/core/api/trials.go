@@ -62,13 +62,9 @@ type PlannedCall struct {
 	Gas   hexutil.Uint64  `json:"gas,omitzero"`
 }
 
-// NeedsPending reports whether a call must be estimated after all promised legs. A payment without data waits for those only
-// briefly, unless its recipient has code.
+// NeedsPending reports whether a call must be estimated after all promised legs. A payment without data needs those only
+// if its recipient has code, or may get some.
 func (c PlannedCall) NeedsPending() bool { return len(c.Data) > 0 }
-
-// UnestimatedGas is the gas limit of a payment whose recipient may have code. It is enough for the usual wallets and wrappers, and the
-// most that still counts as paid. What is not used is refunded.
-const UnestimatedGas = 4 * 21_000
 
 // An Estimate is the gas limit with which to sign a PlannedCall, or else why the call fails with any.
 type Estimate struct {

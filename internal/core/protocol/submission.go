@@ -209,6 +209,8 @@ type Outcome struct {
 	NeverPromised bool `pb:"260"`
 	// IsSpent comes with refusal.NonceTooLow and NoncesUnsettled if a final block has used the nonce of Leg.
 	IsSpent bool `pb:"730"`
+	// FinalNonce comes with the answer to a nonce query. Final blocks have used all of the sender's nonces below it.
+	FinalNonce uint64 `pb:"731"`
 }
 
 // Nonces is what the book knows of the nonces of a request that it refuses.

@@ -27,8 +27,10 @@ const (
 type Trial struct {
 	// HasFailed is also set if no trial could be made. The book then only looks for another refusal, or an earlier promise.
 	HasFailed bool
-	Watches   Watch
-	Chains    []TriedChain
+	// IsLast says that the gateway will make no further trial, unless the request waits. Only a request that may wait has it.
+	IsLast  bool
+	Watches Watch
+	Chains  []TriedChain
 }
 
 // A Watch says which later legs on its chains outdate a trial. Another block than the tried one always does.
@@ -56,8 +58,13 @@ type TriedChain struct {
 // MaxTriedContracts bounds TriedChain.Contracts.
 const MaxTriedContracts = 8
 
+// MaxTrialsAfterWaitMs bounds how long after the longest wait in the book a gateway still sends a request that it has tried again.
+const MaxTrialsAfterWaitMs = 4500
+
+const trialHasFailed, trialIsLast = 1, 2
+
 func appendTrial(b []byte, t *Trial) []byte {
-	b = wire.AppendUint(wire.AppendUint(b, flagIf(t.HasFailed, 1)), uint64(t.Watches))
+	b = wire.AppendUint(wire.AppendUint(b, flagIf(t.HasFailed, trialHasFailed)|flagIf(t.IsLast, trialIsLast)), uint64(t.Watches))
 	b = wire.AppendUint(b, uint64(len(t.Chains)))
 	for _, c := range t.Chains {
 		for _, n := range [...]uint64{c.ChainID, uint64(c.After.Block), uint64(c.After.Next), uint64(c.Block), uint64(len(c.Contracts))} {
@@ -71,7 +78,8 @@ func appendTrial(b []byte, t *Trial) []byte {
 }
 
 func readTrial(in *wire.Reader) *Trial {
-	t := &Trial{HasFailed: readFlag(in), Watches: Watch(in.UpTo(uint64(WatchNone)))}
+	flags := in.UpTo(trialHasFailed | trialIsLast)
+	t := &Trial{HasFailed: flags&trialHasFailed != 0, IsLast: flags&trialIsLast != 0, Watches: Watch(in.UpTo(uint64(WatchNone)))}
 	for range in.UpTo(promise.MaxLegs) {
 		c := TriedChain{
 			ChainID: in.Uint(),

@@ -64,7 +64,7 @@ var relayedMethods = []string{
 	"eth_baseFee", "eth_blockNumber", "eth_feeHistory", "eth_gasPrice", "eth_getHeaderByHash",
 	"eth_getBlockByHash", "eth_getBlockByNumber", "eth_getBlockReceipts",
 	"eth_getBlockTransactionCountByHash", "eth_getBlockTransactionCountByNumber", "eth_getHeaderByNumber",
-	"eth_getTransactionByBlockHashAndIndex", "eth_getTransactionByBlockNumberAndIndex", "eth_getTransactionReceipt",
+	"eth_getTransactionByBlockHashAndIndex", "eth_getTransactionByBlockNumberAndIndex",
 	"eth_getUncleByBlockHashAndIndex", "eth_getUncleByBlockNumberAndIndex", "eth_getUncleCountByBlockHash",
 	"eth_getUncleCountByBlockNumber",
 	"eth_maxPriorityFeePerGas", "eth_syncing",
@@ -83,6 +83,8 @@ type Backend interface {
 	SendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error)
 	// IsClosed reports whether a chain gets no promises, as when the leader does not hear it.
 	IsClosed(chain int) bool
+	// ClosedBy returns why a request on a chain would be refused at once, or protocol.NotClosed if it would be promised or wait.
+	ClosedBy(chain int) protocol.Closure
 	// OpenBlock returns the first block of a chain that a request can get now, or 0 if it can get none.
 	OpenBlock(chain int) promise.BlockNumber
 	// FinalInBook returns a block of a chain up to which the leader's later answers count only the legs that have landed.
@@ -152,13 +154,14 @@ func (all *Endpoints) newEndpoint(chain int) *endpoint {
 
 func (e *endpoint) server() *jsonrpc.Server {
 	methods := jsonrpc.Methods{
-		"eth_getTransactionCount": e.transactionCount,
-		"eth_getBalance":          e.balance,
-		"eth_getCode":             e.stateMethod("eth_getCode", 1),
-		"eth_getStorageAt":        e.stateMethod("eth_getStorageAt", 2),
-		"eth_getLogs":             e.logs,
-		"eth_call":                e.trialMethod("eth_call", "latest"),
-		"eth_createAccessList":    e.createAccessList,
+		"eth_getTransactionCount":   e.transactionCount,
+		"eth_getBalance":            e.balance,
+		"eth_getCode":               e.stateMethod("eth_getCode", 1),
+		"eth_getStorageAt":          e.stateMethod("eth_getStorageAt", 2),
+		"eth_getTransactionReceipt": e.transactionReceipt,
+		"eth_getLogs":               e.logs,
+		"eth_call":                  e.trialMethod("eth_call", "latest"),
+		"eth_createAccessList":      e.createAccessList,
 		// A wallet estimates what it is about to send, which comes after all open promises.
 		"eth_estimateGas": e.trialMethod("eth_estimateGas", "pending"),
 		"eth_subscribe":   e.subscribe,

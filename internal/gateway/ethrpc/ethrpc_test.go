@@ -67,6 +67,8 @@ func (*checkingBackend) WereOverridden() bool { return false }
 
 func (*checkingBackend) IsClosed(int) bool { return false }
 
+func (*checkingBackend) FinalNonce(context.Context, int, common.Address) uint64 { return 0 }
+
 func (b *checkingBackend) StalledFor(context.Context) time.Duration { return b.stall }
 
 func (*checkingBackend) ChainTime(int) (time.Time, bool) { return time.Now(), true }

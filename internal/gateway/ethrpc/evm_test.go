@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
@@ -192,5 +193,40 @@ func TestASubscriptionToLogsIsAFilterWithItsRange(t *testing.T) {
 	}
 	if got := [...]int{<-logs, <-logs, <-logs}; got != [...]int{1, 2, 3} {
 		t.Errorf("got the logs %v of one block", got)
+	}
+}
+
+// A laggingLeader is an idleLeader that gives its chain no promises.
+type laggingLeader struct{ idleLeader }
+
+func (idleLeader) ClosedBy(int) protocol.Closure    { return protocol.NotClosed }
+func (laggingLeader) ClosedBy(int) protocol.Closure { return protocol.NodeIsGone }
+
+// Guarantees: G26.
+func TestAnEstimateThatAClosedChainCannotGiveIsRefusedAsASendIs(t *testing.T) {
+	for _, isSilent := range []bool{false, true} {
+		chain := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{"keelhaul_atPending": func(ctx context.Context, _ jsonrpc.Params) (any, error) {
+			if isSilent {
+				select {
+				case <-ctx.Done():
+				case <-time.After(2 * closedChainWait):
+					return "an estimate", nil
+				}
+			}
+			return nil, refusal.Unavailable
+		}}))
+		t.Cleanup(chain.Close)
+		estimate := func(leader Backend) error {
+			e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now())}, 0, leader)
+			e.nodes = newChainNodes(func() []string { return []string{chain.URL} })
+			_, err := e.estimateCalls(t.Context(), nil)
+			return err
+		}
+		if err := estimate(laggingLeader{}); !errors.Is(err, refusal.ChainLagging) {
+			t.Errorf("a closed chain gives %v", err)
+		}
+		if err := estimate(idleLeader{}); isSilent && err != nil || !isSilent && !errors.Is(err, refusal.Unavailable) {
+			t.Errorf("an open chain gives %v", err)
+		}
 	}
 }

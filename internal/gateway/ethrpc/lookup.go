@@ -14,6 +14,16 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// transactionReceipt implements eth_getTransactionReceipt.
+func (e *endpoint) transactionReceipt(ctx context.Context, p jsonrpc.Params) (any, error) {
+	receipt, err := e.relay(ctx, "eth_getTransactionReceipt", p)
+	var hash common.Hash
+	if encoded, _ := receipt.(jsonrpc.Encoded); err == nil && string(encoded) == "null" && p.Bind(&hash) == nil {
+		err = e.resolver.CheckBeyondIndex(ctx, e.genesis.Chains[e.chain].ChainID, hash)
+	}
+	return receipt, err
+}
+
 // transactionByHash implements a method that finds a transaction. A promised one is private until its block is shown,
 // but null would tell its sender that it was lost. So the call waits for that block. If the transaction has missed the
 // block, the call fails, which ends the wait of viem and ethers for a receipt that will not come.

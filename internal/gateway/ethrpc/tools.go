@@ -4,10 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
@@ -17,8 +15,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// paymentCursorWait is how long the estimate of a payment waits to hear which legs are promised.
-const paymentCursorWait = 200 * time.Millisecond
+// closedChainWait is how long an estimate waits for a chain that gets no promises.
+const closedChainWait = time.Second
 
 // toolMethods returns the methods with which an EVM chain traces, simulates and tries transactions.
 func (e *endpoint) toolMethods() jsonrpc.Methods {
@@ -33,19 +31,28 @@ func (e *endpoint) toolMethods() jsonrpc.Methods {
 			}
 			return e.relay(ctx, "eth_callBundle", p)
 		},
-		"keelhaul_estimateCalls": func(ctx context.Context, p jsonrpc.Params) (any, error) {
-			var calls []api.PlannedCall
-			if p.Bind(new(common.Address), &calls) == nil && slices.ContainsFunc(calls, api.PlannedCall.NeedsPending) {
-				return e.relayAtPending(ctx, "keelhaul_estimateCalls", p)
-			}
-			briefly, cancel := context.WithTimeout(ctx, paymentCursorWait)
-			defer cancel()
-			promised, _ := e.endOfPromised(briefly) // Without a leader, the legs that the chain has must do.
-			var result jsonrpc.Encoded
-			err := e.read(ctx, callTimeout, &result, "keelhaul_atPending", e.withOpenBlock(promised), "keelhaul_estimateCalls", p.Any())
-			return result, err
-		},
+		"keelhaul_estimateCalls": e.estimateCalls,
 	}
+}
+
+// estimateCalls implements keelhaul_estimateCalls. If the chain gives no estimate, and gets no promises either, the answer is that of
+// a send. So a client does not wait out the chain's outage, while its requests for other chains stand behind this one (G26).
+func (e *endpoint) estimateCalls(ctx context.Context, p jsonrpc.Params) (any, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(closedChainWait, func() {
+		if e.backend.ClosedBy(e.chain) != protocol.NotClosed {
+			cancel()
+		}
+	}).Stop()
+	result, err := e.relayAtPending(ctx, "keelhaul_estimateCalls", p)
+	if !isOutage(err) {
+		return result, err
+	}
+	if closure := e.backend.ClosedBy(e.chain); closure != protocol.NotClosed {
+		return nil, refusal.ChainLagging.Because("%s gives no estimate, and gets no promises, because %s", e.name, closure)
+	}
+	return nil, err
 }
 
 // TryLegs runs signed transactions in a row on an EVM chain's pending state, once that has the legs before a cursor. They run in a

@@ -406,3 +406,28 @@ func TestARepeatWhoseLegsCannotRunGoesToTheBookAtOnce(t *testing.T) {
 		g.wantEmpty()
 	})
 }
+
+// Guarantees: G12.
+func TestTheBookKnowsWhetherAndHowLongAnAttemptMayFollow(t *testing.T) {
+	if keptFor := protocol.MaxTrialsAfterWaitMs * time.Millisecond; keptFor < maxHold+forwarder.WaitGrace {
+		t.Errorf("the book keeps a place for only %v after the longest wait", keptFor)
+	}
+	for _, isDown := range []bool{false, true} {
+		withRig(t, func(g *rig) {
+			g.isDown.Store(isDown)
+			objection, attempts := outdated, len(watches[protocol.MustSucceed])
+			if isDown {
+				objection, attempts = protocol.Outcome{Refusal: refusal.WouldRevert}, 2
+			}
+			tried := g.send(call{isTried: true})
+			for attempt := 1; attempt <= attempts; attempt++ {
+				g.pass(restartPoll)
+				if g.wantSent("after a trial", tried); tried.Terms.Trial.IsLast != (attempt == attempts) {
+					t.Errorf("attempt %d of %d has the trial %+v", attempt, attempts, tried.Terms.Trial)
+				}
+				g.answer(tried, objection)
+			}
+			g.wantEmpty()
+		})
+	}
+}

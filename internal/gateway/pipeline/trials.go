@@ -72,6 +72,14 @@ type trials struct {
 	hasHadSecondChance bool
 }
 
+// isRepeatable reports whether another trial follows if the book objects only to the last one. The book keeps a request's place for it.
+func (t *trials) isRepeatable(last *protocol.Trial) bool {
+	if last.HasFailed {
+		return errors.Is(t.failure, refusal.Unavailable) && !t.hasHadSecondChance
+	}
+	return len(t.watches) > 1
+}
+
 // trialsOf returns nil for a request that has no leg on an EVM chain.
 func trialsOf(rules *genesis.Genesis, terms *protocol.Request) *trials {
 	t, gas := &trials{plan: TrialPlan{Blocks: map[int]promise.BlockNumber{}}}, map[int]uint64{}
@@ -236,6 +244,7 @@ func (q *Pipeline) startTrial(r *Request) {
 		defer q.mu.Unlock()
 		trial.Watches = t.watches[0]
 		r.Terms.Trial, t.failure = trial, failure
+		trial.IsLast = r.Terms.MayWait && !t.isRepeatable(trial)
 		q.makeDue(r)
 		q.wakeWorker(time.Now())
 	}()
@@ -287,13 +296,13 @@ func (q *Pipeline) holdsForRestart(r *Request, since time.Time, wait time.Durati
 func (q *Pipeline) settleTrial(now time.Time, r *Request, outcome *protocol.Outcome) (isRetried bool) {
 	t := r.trials
 	switch {
-	case outcome.Refusal == refusal.WouldRevert && errors.Is(t.failure, refusal.Unavailable) && !t.hasHadSecondChance:
+	case outcome.Refusal == refusal.WouldRevert && t.isRepeatable(r.Terms.Trial):
 		// The book finds the nonces and funds right. So the legs may have failed to run for want of a request that it has just admitted.
 		t.hasHadSecondChance, isRetried = true, true
 	case outcome.Refusal != refusal.Contended || r.UnlessRepeat != nil:
 	case r.state == inBook: // The wait has outdated the trial, and says nothing of how busy the chains are.
 		t.watches, isRetried = nil, true
-	case len(t.watches) > 1:
+	case t.isRepeatable(r.Terms.Trial):
 		t.watches, isRetried = t.watches[1:], true
 	}
 	if !isRetried {

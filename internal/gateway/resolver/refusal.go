@@ -206,6 +206,9 @@ func (r *Resolver) checkLeg(ctx context.Context, f *Refusal, i int) (isKnown boo
 	briefly, cancel := context.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
 	landedNext, err := c.nextNonce(briefly, tx.From)
+	if err != nil && fate == Absent && nonces == protocol.NoncesTaken {
+		landedNext = r.sequencers.FinalNonce(ctx, c.index, tx.From)
+	}
 	detail := fmt.Sprintf("txs[%d] itself is promised or in a block", i)
 	switch isSpent := tx.Nonce < landedNext; {
 	case fate == Unknown && isSpent && nonces == protocol.NoncesTaken:

@@ -51,6 +51,8 @@ type Sequencers interface {
 	// Nonce returns the sender's next nonce on a chain, counting open promises. If one of those may have missed its
 	// block, it returns that nonce and refusal.SenderRecovering.
 	Nonce(ctx context.Context, chain int, sender common.Address) (uint64, error)
+	// FinalNonce returns a nonce below which final blocks have used all of the sender's. It is 0 if no leader answers.
+	FinalNonce(ctx context.Context, chain int, sender common.Address) uint64
 	// LatestReceipt returns the receipt of the newest promise for a transaction alone, or nil if it has no recent one.
 	LatestReceipt(ctx context.Context, txHash common.Hash) (*promise.Receipt, error)
 	// ReceiptAfter returns the receipt of the newest promise after a sequence number that has a transaction as any of its
@@ -84,6 +86,8 @@ type Resolver struct {
 	oracleURLs  func() []string
 	// retentions has, by the URL of each oracle that is known to prune, its retention.
 	retentions sync.Map
+	// wholeIndexes has, by a chain's index, when that chain last said that it knows the transactions of all its blocks.
+	wholeIndexes sync.Map
 
 	checks, optionalChecks sharedPlaces
 }

@@ -93,3 +93,16 @@ func TestUnderTheRulesOfRelease6NobodyWaitsForAChainsReport(t *testing.T) {
 		t.Errorf("the request waits for %+v, which release 6 does not know", w.waiting.all[0].Cause)
 	}
 }
+
+// Guarantees: G41.
+func TestARequestWithoutFundsHoldsUpNoneThatUsesItsNonceAgain(t *testing.T) {
+	w := newRigWithSealedCalls(t)
+	w.send(w.call(spend{from: 1, nonce: 2, value: genesis.Ether(1e6)}), w.call(spend{from: 1, nonce: 2}), w.call(spend{from: 1, nonce: 3}))
+	w.pass(0)
+	w.expect("nonce_too_low 7.0 7.1")
+
+	w = newRigWithSealedCalls(t)
+	w.send(w.call(spend{from: 1, nonce: 2, value: genesis.Ether(1e6)}), w.call(spend{from: 1, nonce: 3}))
+	w.pass(0)
+	w.expect("waits waits") // This one counts on it.
+}

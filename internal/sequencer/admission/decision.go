@@ -18,11 +18,12 @@ type Decision struct {
 	Leg uint8
 	// Nonces comes with the refusal of a request for a promise.
 	Nonces protocol.Nonces
-	// IsSpent, NeverPromised, MayHaveBroken and OverriddenAtMs are those of protocol.Outcome.
+	// IsSpent, NeverPromised, MayHaveBroken, OverriddenAtMs and FinalNonce are those of protocol.Outcome.
 	IsSpent        bool
 	NeverPromised  bool
 	MayHaveBroken  bool
 	OverriddenAtMs uint64
+	FinalNonce     uint64
 	// WaitMs, if it is not 0, means that the request waits in the book, for at most that much longer.
 	WaitMs uint32
 	// Number has one of six meanings:

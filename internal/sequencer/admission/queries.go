@@ -55,9 +55,9 @@ func (b *Book) answerAccountQuery(r *protocol.Request) Decision {
 	case !c.hasTrueAccounts():
 		return Decision{Refusal: refusal.Unavailable}
 	case c.isRecovering(r.Sender):
-		return Decision{Refusal: refusal.SenderRecovering, Chain: r.Chain, Number: c.nextNonce(r.Sender)}
+		return Decision{Refusal: refusal.SenderRecovering, Chain: r.Chain, Number: c.nextNonce(r.Sender), FinalNonce: c.accounts.Get(r.Sender).Nonce}
 	case r.Kind == protocol.KindNonce:
-		return Decision{Chain: r.Chain, Number: c.nextNonce(r.Sender)}
+		return Decision{Chain: r.Chain, Number: c.nextNonce(r.Sender), FinalNonce: c.accounts.Get(r.Sender).Nonce}
 	case c.hasDoubtfulCredit(r.Sender):
 		return Decision{Refusal: refusal.Unavailable}
 	default:

@@ -117,6 +117,9 @@ func TestARefusalSaysIfAFinalBlockHasUsedItsNonceWhileTheNextIsInDoubt(t *testin
 			t.Errorf("for nonce %d, the decision is %+v", n, d)
 		}
 	}
+	if d := w.ask(&protocol.Request{Kind: protocol.KindNonce, Chain: ferrow, Sender: common.Address{1}}); d.Number != 2 || d.FinalNonce != 1 {
+		t.Errorf("a nonce query gets %+v", d)
+	}
 }
 
 func TestASavedBundleThatWaitsIsNotRefusedForItsLostTerms(t *testing.T) {

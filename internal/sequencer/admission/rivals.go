@@ -11,6 +11,9 @@ import (
 // request with a rival that offers a higher fee, as on Ethereum. That rival stands in no line, and the waiting request yields
 // to it. Nothing is evicted: the loser is refused only once its nonce is taken, so no copy can undo that refusal, and if the
 // rival is refused, the waiting request goes on.
+//
+// A request that lacks funds, and only waits to hear whether a contract has sent some, is passed by a rival with any fee. Ethereum
+// would have refused it at once, and a sender that has used its nonce again does not count on it.
 
 // maxRivals is with how many of a nonce's waiting requests a request is compared. It bounds the work of a flood of rivals.
 const maxRivals = 16
@@ -21,7 +24,7 @@ type turn uint8
 const (
 	unhindered turn = iota
 	behind          // one of them is in one of its lines
-	ahead           // it outbids one of them, and so waits only for the nonces before its own
+	ahead           // it passes one of them, and so waits only for the nonces before its own
 )
 
 // turnOf returns the turn of a request that has the place ref in the log.
@@ -32,7 +35,7 @@ func (b *Book) turnOf(r *protocol.Request, ref txRef) turn {
 	for i := 0; i < len(r.Txs) && b.Rules >= Rules11; i++ {
 		rivals := b.waiting.byNonce[nonceOf(&r.Txs[i])]
 		earlier := rivals[:min(rivals.search(ref), maxRivals)]
-		if slices.ContainsFunc(earlier, func(w *waiter) bool { return r.Txs[i].Outbids(w.legWithNonceOf(&r.Txs[i])) }) {
+		if slices.ContainsFunc(earlier, func(w *waiter) bool { return w.isPassedBy(&r.Txs[i]) }) {
 			return ahead
 		}
 	}
@@ -40,6 +43,12 @@ func (b *Book) turnOf(r *protocol.Request, ref txRef) turn {
 		return behind
 	}
 	return unhindered
+}
+
+// isPassedBy reports whether a later transaction with one of a waiter's nonces goes ahead of it.
+func (w *waiter) isPassedBy(tx *ethtx.Tx) bool {
+	own := w.legWithNonceOf(tx)
+	return tx.Outbids(own) || w.Cause.State == forCredits && tx.Hash != own.Hash
 }
 
 // isOutbid reports whether a later request waits that outbids w.

@@ -73,9 +73,12 @@ func (b *Book) outdate(r *protocol.Request) Decision {
 	return Decision{Refusal: refusal.Contended, Chain: uint8(planned.chain), Number: uint64(planned.block)}
 }
 
-// keptPlaceMs is how long the place of a request that has waited is kept for its next attempt. A trial takes at most 1.5 s. The
-// requests behind it would otherwise be judged in between, and find a gap in their nonces.
-const keptPlaceMs = 2000
+// keepPlace keeps the place of a request that has waited for as long as its gateway may send a further attempt. The requests behind
+// it would otherwise be judged in between, and find a gap in their nonces.
+func (b *Book) keepPlace(w *waiter) cause {
+	w.GapEndMs = w.ClockMs + protocol.MaxWaitMs(b.genesis) + protocol.MaxTrialsAfterWaitMs
+	return cause{State: forTrial}
+}
 
 // placeKeptFor returns the waiter in the state forTrial of which a request is an attempt, or nil.
 func (b *Book) placeKeptFor(r *protocol.Request) *waiter {
@@ -91,20 +94,20 @@ func (b *Book) placeKeptFor(r *protocol.Request) *waiter {
 	return nil
 }
 
-// decideInPlaceOf decides an attempt ahead of the requests that wait behind its place. Only an outdated trial keeps that place.
+// decideInPlaceOf decides an attempt ahead of the requests that wait behind its place. The place stays if the gateway will try again.
 func (b *Book) decideInPlaceOf(e *Entry, w *waiter, r *protocol.Request, batch *Batch) Decision {
 	id, decision := b.judge(e, r)
 	isTheWaiter := r.Origin == w.request.Origin // Its gateway has missed the answer, so its trial is that from before the wait.
 	switch reason := decision.Refusal; {
 	case isTheWaiter && (reason == refusal.None || reason == refusal.WouldRevert):
 		decision = b.outdate(r)
-	case reason != refusal.None && reason != refusal.Contended:
+	case reason != refusal.None && reason != refusal.Contended && reason != refusal.WouldRevert:
 		if cause := b.causeToWait(r, decision, unhindered, w.TimeMs); cause.State != ended {
 			decision = cause.refusal(decision, refusal.Unavailable)
 		}
 	}
-	if decision.Refusal == refusal.Contended {
-		w.GapEndMs = b.ClockMs + keptPlaceMs
+	isOfTrial := decision.Refusal == refusal.Contended || decision.Refusal == refusal.WouldRevert
+	if isOfTrial && (isTheWaiter || !r.Trial.IsLast) {
 		return decision
 	}
 	b.waiting.set(w, cause{})
@@ -114,18 +117,11 @@ func (b *Book) decideInPlaceOf(e *Entry, w *waiter, r *protocol.Request, batch *
 	return b.admit(r, id, b.nextTx, batch)
 }
 
-// dropKeptPlaces ends the places whose next attempt has not come. Their requests have had their answers. No trial can be made on
-// a chain that restarts, so that time does not count.
-func (b *Book) dropKeptPlaces(e *Entry) {
+// dropKeptPlaces ends the places whose last attempt has not come. Their requests have had their answers.
+func (b *Book) dropKeptPlaces() {
 	var over []*waiter
 	for _, w := range b.waiting.all {
-		if w.Cause.State != forTrial {
-			continue
-		}
-		if b.namesRestartingChain(e, &w.request) {
-			w.GapEndMs = b.ClockMs + keptPlaceMs
-		}
-		if b.ClockMs >= w.GapEndMs || b.isOutOfTime(w) {
+		if w.Cause.State == forTrial && b.ClockMs >= w.GapEndMs {
 			over = append(over, w)
 		}
 	}

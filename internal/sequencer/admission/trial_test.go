@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -9,7 +8,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -93,12 +91,13 @@ func TestATriedRequestWaitsAsAnyOtherAndNoTrialOutlastsTheWait(t *testing.T) {
 	if w.outcomes[3].Number != 6 {
 		t.Errorf("the next trial is to be in block %d", w.outcomes[3].Number)
 	}
-	w.pass(keptPlaceMs)
+	w.pass(protocol.MaxWaitMs(w.genesis) + protocol.MaxTrialsAfterWaitMs)
 	w.expectAnEmptyRoom()
 }
 
 // Guarantees: G12.
 func TestRequestsWaitInTheBookBehindTheNextAttemptOfATriedOne(t *testing.T) {
+	const slowTrialMs = 3500
 	attempt := func(w *walletRig, trial protocol.Trial) {
 		next := *w.sent[0]
 		next.Origin, next.Trial = protocol.Origin{}, &trial
@@ -110,21 +109,34 @@ func TestRequestsWaitInTheBookBehindTheNextAttemptOfATriedOne(t *testing.T) {
 	for want, event := range map[string]func(*walletRig){
 		"contended 6.1 6.0": func(w *walletRig) { attempt(w, in(w, 6)) },
 		"contended 6.1 contended 6.0": func(w *walletRig) {
-			w.pass(keptPlaceMs - 1)
+			w.pass(slowTrialMs)
 			attempt(w, in(w, 5))
-			w.pass(keptPlaceMs - 1)
+			w.pass(slowTrialMs)
 			attempt(w, in(w, 6))
 		},
 		"contended 6.1 6.0 6.2": func(w *walletRig) {
-			w.play(Entry{ElapsedMs: keptPlaceMs, ReviewsWaiting: true, Restarting: []uint8{ferrow}}, nil)
-			w.pass(keptPlaceMs - 1)
+			w.play(Entry{ElapsedMs: slowTrialMs, ReviewsWaiting: true, Restarting: []uint8{ferrow}}, nil)
+			w.pass(slowTrialMs)
 			attempt(w, in(w, 6))
 			w.pass(0)
 			w.send(w.fromBlock(0, nonce(2)))
 		},
 		"contended waits":                       func(w *walletRig) { w.send(w.sent[0], w.sent[1]) },
-		"contended nonce_too_high would_revert": func(w *walletRig) { attempt(w, protocol.Trial{HasFailed: true}) },
-		"contended nonce_too_high":              func(w *walletRig) { w.pass(keptPlaceMs) },
+		"contended nonce_too_high would_revert": func(w *walletRig) { attempt(w, protocol.Trial{HasFailed: true, IsLast: true}) },
+		"contended nonce_too_high contended": func(w *walletRig) {
+			last := in(w, 5)
+			last.IsLast = true
+			attempt(w, last)
+		},
+		"contended 6.1 would_revert 6.0": func(w *walletRig) {
+			attempt(w, protocol.Trial{HasFailed: true}) // It could not be made.
+			w.pass(slowTrialMs)
+			attempt(w, in(w, 6))
+		},
+		"contended unavailable 6.0": func(w *walletRig) {
+			w.pass(protocol.MaxWaitMs(w.genesis))
+			attempt(w, in(w, 6))
+		},
 		"contended nonce_too_low 6.1 6.0": func(w *walletRig) {
 			w.send(w.fromBlock(0, dearer(rival(1))))
 			attempt(w, in(w, 6))
@@ -142,25 +154,6 @@ func TestRequestsWaitInTheBookBehindTheNextAttemptOfATriedOne(t *testing.T) {
 		w.pass(0)
 		w.expect(want)
 	}
-}
-
-func TestAPlaceOutlastsATrialThatCouldNotBeMade(t *testing.T) {
-	w := newWalletRig(t)
-	first := w.tried(w.fromBlock(6, nonce(0)))
-	w.send(first, w.fromBlock(0, nonce(1)))
-	w.windows[ferrow].First = 6
-	w.pass(0)
-	w.expect("contended waits")
-	notMade := *first
-	notMade.Origin, notMade.Trial = protocol.Origin{}, &protocol.Trial{HasFailed: true} // Its gateway will try again.
-	w.send(&notMade)
-	w.pass(0)
-	knownbug.Expect(t, 4402, func() error {
-		if got := w.String(); got != "contended waits would_revert" {
-			return fmt.Errorf("the outcomes are %s", got)
-		}
-		return nil
-	})
 }
 
 func TestATriedRequestThatACreditCoversIsNotToldThatItLacksFunds(t *testing.T) {

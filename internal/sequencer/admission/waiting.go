@@ -178,7 +178,7 @@ func (c cause) refusal(judged Decision, otherwise refusal.Reason) Decision {
 
 // review makes the waiting requests ready whose cause to wait may have passed, or whose time is up.
 func (b *Book) review(e *Entry) {
-	b.dropKeptPlaces(e)
+	b.dropKeptPlaces()
 	var due []*waiter
 	for _, w := range b.waiting.all {
 		if w.Cause.State == forTrial {
@@ -294,8 +294,7 @@ func (b *Book) decideAgain(e *Entry, w *waiter, batch *Batch) (Decision, cause) 
 		}
 	}
 	if r.Trial != nil {
-		w.GapEndMs = b.ClockMs + keptPlaceMs
-		return b.outdate(r), cause{State: forTrial}
+		return b.outdate(r), b.keepPlace(w)
 	}
 	return b.admit(r, id, w.ref(), batch), cause{}
 }

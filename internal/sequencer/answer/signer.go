@@ -119,6 +119,7 @@ func (a *answerBuilder) addDecision(d admission.Decision) {
 	a.Outcomes = append(a.Outcomes, protocol.Outcome{
 		Refusal: d.Refusal, Chain: d.Chain, Leg: d.Leg, Number: d.Number, WaitMs: d.WaitMs, Amount: d.Amount, Quote: d.Quote,
 		Nonces: d.Nonces, IsSpent: d.IsSpent, NeverPromised: d.NeverPromised, MayHaveBroken: d.MayHaveBroken, OverriddenAtMs: d.OverriddenAtMs,
+		FinalNonce: d.FinalNonce,
 	})
 }
 

@@ -17,6 +17,8 @@ const (
 	callTimeout        = 5 * time.Second
 	retryDelay         = 200 * time.Millisecond
 	maxConcurrentCalls = 4
+	// maxConcurrentBalances replaces it for balances. Each waits some milliseconds for an oracle's proof that it is current, which all share.
+	maxConcurrentBalances = 32
 )
 
 var errNotYet = errors.New("the node does not have it yet")
@@ -49,10 +51,10 @@ func call[T any](ctx context.Context, url string, result *T, method string, para
 	return err
 }
 
-// inParallel runs jobs 0 to count-1, a few at a time, and starts no more after an error.
-func inParallel(count int, job func(i int) error) error {
+// inParallel runs jobs 0 to count-1, at most limit at a time, and starts no more after an error.
+func inParallel(limit, count int, job func(i int) error) error {
 	jobs, failed := errgroup.WithContext(context.Background())
-	jobs.SetLimit(maxConcurrentCalls)
+	jobs.SetLimit(limit)
 	for i := 0; i < count && failed.Err() == nil; i++ {
 		jobs.Go(func() error { return job(i) })
 	}

@@ -95,7 +95,7 @@ func (w *Watcher) readVerdicts(ctx context.Context, url string, block *history.S
 	}
 	sequences := slices.Sorted(maps.Keys(hashes))
 	block.Lookups = make([]history.Lookup, len(sequences))
-	err := inParallel(len(sequences), func(i int) (err error) {
+	err := inParallel(maxConcurrentCalls, len(sequences), func(i int) (err error) {
 		block.Lookups[i], err = lookUp(ctx, url, sequences[i], hashes[sequences[i]])
 		return err
 	})

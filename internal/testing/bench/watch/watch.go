@@ -198,7 +198,7 @@ func (w *Watcher) readBalances(ctx context.Context) ([]*history.Balance, error) 
 		if height, err := w.readCollateral(ctx, url); err != nil || height+1 < w.height {
 			return errors.Join(err, errNotYet)
 		}
-		return inParallel(len(addresses), func(i int) error {
+		return inParallel(maxConcurrentBalances, len(addresses), func(i int) error {
 			if balances[i] != nil {
 				return nil
 			}
