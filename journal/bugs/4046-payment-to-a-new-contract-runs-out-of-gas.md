@@ -1,8 +1,6 @@
 # 4046. A payment to a contract that the same client has just created is signed with 21,000 gas, and fails
 
 - **State:** fixed
-- **Kind:** wrong answer
-- **Known issue:** If a contract's promised creation has not run within 250 ms, a payment to it is estimated at 84,000 gas, and fails if it needs more.
 - **Found by:** an independent check
 - **How it showed:** With legs that took 150 ms to reach their chain, 9 of 9 such payments ran out of gas.
 - **Cause:** The estimate of payments waited for no leg, and so looked for code in a state that lacked the promised creation.

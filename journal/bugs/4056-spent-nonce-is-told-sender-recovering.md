@@ -1,8 +1,6 @@
 # 4056. A nonce that a final block had used got `sender_recovering`, after 5 s
 
 - **State:** fixed
-- **Kind:** wrong answer
-- **Known issue:** While its chain is away, a wallet that repeats a broken promise's transaction gets `sender_recovering`, although a final block has used its nonce.
 - **Found by:** an independent check
 - **How it showed:** A sender's nonce 0 was final, and its nonce 1 was promised to a chain that had just been paused. A request with
   nonce 0 followed.

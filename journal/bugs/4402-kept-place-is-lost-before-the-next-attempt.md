@@ -1,9 +1,6 @@
 # 4402. The book gives up a tried request's place before its next attempt
 
 - **State:** fixed
-- **Kind:** wrong answer
-- **Known issue:** If an EVM chain's engine stands still for 1.5 s, or has over 100 costly calls to try, just as the wait of a request with
-  `mustSucceed` ends, the sender's next request gets `nonce_too_high`, and must be sent again (G12).
 - **Found by:** an independent check of the fixes of bugs 4279 and 4281, which had caused it
 - **How it showed:** A batch had a call with `mustSucceed` that waited for a block, and a payment. The call got its promise, and the payment
   `nonce_too_high`: 16 of 35 times if the chain's node restarted as that block opened, and 15 of 15 if its engine stalled for 1.8 s.

@@ -1107,7 +1107,7 @@ The command removes the last three from a bug that is no longer open.
 | 3441 | [One address's look-ups take a quarter of a sequencer's core](3441-look-ups-cost-a-sequencer-too-much-again.md) | fixed |
 | 3460 | [The late repeat of a paid request is told that its nonce may be spent](3460-a-paid-request-is-told-to-wait.md) | fixed |
 | 3461 | [A long list of first balances slows every start](3461-a-long-alloc-slows-every-start.md) | fixed |
-| 3462 | [A calm network with an EVM chain refuses some requests for the next block](3462-a-calm-network-refuses-for-the-next-block.md) | open |
+| 3462 | [A calm network with an EVM chain refuses some requests for the next block](3462-a-calm-network-refuses-for-the-next-block.md) | partly fixed |
 | 3463 | [A chain's orderly restart refuses requests whose blocks are open](3463-a-chains-restart-refuses-requests.md) | open |
 | 3464 | [`add-member` gives up if its new member is unready for a moment](3464-add-member-gives-up-on-a-moment.md) | fixed |
 | 3465 | [Nodes that catch up at full load overrun the limits on time, if all share one disk](3465-catching-up-on-a-shared-disk.md) | open |
@@ -1159,7 +1159,7 @@ The command removes the last three from a bug that is no longer open.
 | 4043 | [After one engine of two is rebuilt, `eth_getLogs` from `earliest` succeeds without the older events](4043-earliest-skips-events.md) | fixed |
 | 4044 | [`keelhaul results --from-block 0` skips every earlier result, and calls their blocks final](4044-results-from-block-zero-skips-all-history.md) | fixed |
 | 4045 | [One wrong call makes the valid payments of its batch run out of gas](4045-one-bad-call-spoils-its-batch.md) | fixed |
-| 4046 | [A payment to a contract that the same client has just created is signed with 21,000 gas, and fails](4046-payment-to-a-new-contract-runs-out-of-gas.md) | partly fixed |
+| 4046 | [A payment to a contract that the same client has just created is signed with 21,000 gas, and fails](4046-payment-to-a-new-contract-runs-out-of-gas.md) | fixed |
 | 4047 | [For 320 ms of each slot, `pending` ran in a block that had closed](4047-pending-runs-in-a-closed-block.md) | fixed |
 | 4048 | [An estimate with `"data": null` or `"input": null` runs at `latest`, and not at `pending`](4048-estimate-with-null-data.md) | fixed |
 | 4049 | [A large bundle with `mustSucceed` was never served](4049-large-bundle-with-must-succeed.md) | fixed |
@@ -1169,7 +1169,7 @@ The command removes the last three from a bug that is no longer open.
 | 4053 | [`follow chain` says that a contract with 100 ether "has at most 0 wei"](4053-follow-says-brought-contract-is-empty.md) | fixed |
 | 4054 | [`status` says that all is well while oracles cannot reach members, or members cannot reach oracles](4054-status-green-though-http-links-are-cut.md) | fixed |
 | 4055 | [Once an EVM chain of over 90,000 blocks prunes, it answers null for block 0](4055-old-chain-denies-block-0.md) | fixed |
-| 4056 | [A nonce that a final block had used got `sender_recovering`, after 5 s](4056-spent-nonce-is-told-sender-recovering.md) | partly fixed |
+| 4056 | [A nonce that a final block had used got `sender_recovering`, after 5 s](4056-spent-nonce-is-told-sender-recovering.md) | fixed |
 | 4057 | [`mustSucceed` for the next block got `too_early`, with false advice](4057-must-succeed-for-the-next-block.md) | fixed |
 | 4058 | [The repeat of an interrupted `add-chain` fails, and says that the chain's ID is taken](4058-repeated-add-chain-fails.md) | fixed |
 | 4059 | [One client's reads of a large receipt exhaust the engine, and break other users' promises](4059-receipt-reads-exhaust-the-engine.md) | fixed |
@@ -1277,7 +1277,7 @@ The command removes the last three from a bug that is no longer open.
 | 4376 | [A surety that the operator has paid returns to its replaced key](4376-surety-returns-to-a-replaced-operator.md) | fixed |
 | 4400 | [A repeated batch with `mustSucceed` is refused as `unavailable`](4400-repeated-must-succeed-batch-is-refused.md) | fixed |
 | 4401 | [A top-up by the replaced operator's key sends the operator's whole surety back to that key](4401-replaced-key-tops-up-and-takes-the-surety.md) | fixed |
-| 4402 | [The book gives up a tried request's place before its next attempt](4402-kept-place-is-lost-before-the-next-attempt.md) | partly fixed |
+| 4402 | [The book gives up a tried request's place before its next attempt](4402-kept-place-is-lost-before-the-next-attempt.md) | fixed |
 | 4403 | [The surety of an operator that a recovery has named returns to its replaced key](4403-surety-of-a-recovered-operator-returns-to-its-old-key.md) | fixed |
 | 4500 | [The linters refused the Go client's import of the rule for penalties](4500-a-list-in-the-makefile-refused-the-client.md) | fixed |
 | 4501 | [Without a leader, `keelhaul_slots` forgot how far the last one had closed](4501-slots-without-a-leader-reopen-closed-blocks.md) | fixed |
@@ -1327,6 +1327,13 @@ The command removes the last three from a bug that is no longer open.
 | 4742 | [A backup gives up on damage that the members have not noticed](4742-a-backup-gives-up-on-damage-that-it-finds.md) | fixed |
 | 4743 | [A recovery takes one member's word for a checkpoint, and for how far the record went](4743-a-recovery-trusts-one-members-disk.md) | partly fixed |
 | 4744 | [A successor forgets an order whose command was killed while it waited](4744-a-killed-commands-order-is-not-noted.md) | fixed |
+| 4770 | [Over plain HTTP, anyone on the way can forge a receipt that the clients accept](4770-anyone-on-the-way-can-forge-a-receipt.md) | fixed |
+| 4771 | [While its chain is silent, the plain look-up calls a leg `open` that may have landed](4771-a-landed-leg-is-called-open.md) | fixed |
+| 4772 | [Through viem's transport, a refused API key ends an unknown outcome in `malformed`](4772-viems-transport-hides-a-refused-key.md) | fixed |
+| 4773 | [Through viem's transport, the repeat of a withdrawal never finds it, and calls it pruned](4773-a-withdrawal-is-called-pruned-through-viem.md) | fixed |
+| 4774 | [A payout that is repeated with its tag, but without its nonce, pays again](4774-a-payout-with-only-its-tag-pays-again.md) | fixed |
+| 4775 | [`replace` without calls signs a missed leg for another beneficiary and a lower penalty](4775-replace-drops-a-legs-cover.md) | fixed |
+| 4776 | [A gateway that lies about prices can charge 10,000 base fees](4776-a-gateway-can-charge-10000-base-fees.md) | fixed |
 | 4810 | [A damaged manifest leaves old values in an engine, and a seal makes one final](4810-a-damaged-manifest-leaves-old-values.md) | fixed |
 | 4811 | [Two missing tries make the library's workers race](4811-two-missing-tries-race-in-the-library.md) | fixed |
 | 4812 | [A wrong clock at settlement's leader dates the record](4812-settlements-clock-dates-a-payout-a-year-ahead.md) | fixed |
