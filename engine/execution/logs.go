@@ -5,8 +5,13 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/eth/ethconfig"
+	"github.com/ethereum/go-ethereum/eth/filters"
+	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/evm/engineapi"
@@ -60,3 +65,19 @@ func (p *pendingState) receipts(number uint64) (receipts types.Receipts, err err
 type tooManyLogsError struct{ error }
 
 func (tooManyLogsError) ErrorCode() int { return engineapi.CodeTooManyLogs }
+
+// NewLogSearch returns the library's search of logs. It keeps the bodies of only a few blocks, where the library would keep 256 of any size.
+func NewLogSearch(backend filters.Backend) *filters.FilterAPI {
+	const cachedBlocks = 8
+	config := filters.Config{LogCacheSize: cachedBlocks, LogQueryLimit: ethconfig.Defaults.LogQueryLimit}
+	return filters.NewFilterAPI(filters.NewFilterSystem(uncachedBodies{backend}, config))
+}
+
+type uncachedBodies struct{ filters.Backend }
+
+func (b uncachedBodies) GetBody(_ context.Context, hash common.Hash, number rpc.BlockNumber) (*types.Body, error) {
+	if body := rawdb.ReadBody(b.ChainDb(), hash, uint64(number)); body != nil {
+		return body, nil
+	}
+	return nil, notReadyError{fmt.Errorf("the engine lacks the body of block %d", number)}
+}

@@ -91,7 +91,7 @@ func newBoundedCallTracer(c *tracers.Context, config json.RawMessage, chain *par
 func (r *Reads) UseTool(
 	ctx context.Context, name string, params []json.RawMessage, isPending bool, open *engineapi.FirstOpen,
 ) (result any, err error) {
-	backend := &toolBackend{EthAPIBackend: r.backend, chain: r.engine.chain}
+	backend := &toolBackend{EthAPIBackend: r.backend, engine: r.engine, needsBody: name == "debug_traceTransaction"}
 	if isPending {
 		if backend.pending, err = r.engine.viewOfNextLeg(open); err != nil {
 			return nil, notReadyError{err}
@@ -177,7 +177,9 @@ func (timingOut) Value(any) any { return nil }
 // A toolBackend is the library's backend for one trace or simulation.
 type toolBackend struct {
 	*eth.EthAPIBackend
-	chain *core.BlockChain
+	engine *Engine
+	// needsBody is set if the tool runs a block's transactions.
+	needsBody bool
 	// pending, unless it is nil, is the only state.
 	pending *view
 	// state is the one that the tool has been given.
@@ -200,11 +202,26 @@ func (b *toolBackend) HeaderByNumber(ctx context.Context, number rpc.BlockNumber
 	return b.EthAPIBackend.HeaderByNumber(ctx, number)
 }
 
-func (b *toolBackend) BlockByNumber(ctx context.Context, number rpc.BlockNumber) (*types.Block, error) {
+// BlockByNumber passes over the library's cache, which would keep 256 blocks of any size.
+func (b *toolBackend) BlockByNumber(_ context.Context, number rpc.BlockNumber) (*types.Block, error) {
 	if b.pending != nil {
 		return types.NewBlockWithHeader(b.pending.header()), nil
 	}
-	return b.EthAPIBackend.BlockByNumber(ctx, number)
+	header := b.engine.chain.CurrentBlock()
+	if number >= 0 {
+		header = b.engine.chain.GetHeaderByNumber(uint64(number))
+	}
+	switch {
+	case header == nil:
+		return nil, notReadyError{fmt.Errorf("the engine lacks block %d", number)}
+	case !b.needsBody:
+		return types.NewBlockWithHeader(header), nil
+	}
+	stored, err := b.engine.storedBlock(header.Number.Uint64(), header.Hash())
+	if err != nil {
+		return nil, notReadyError{err}
+	}
+	return stored.Block, nil
 }
 
 // StateAtBlock never executes blocks to get a state that is missing, as the library's own would.
@@ -225,8 +242,8 @@ func (b *toolBackend) StateAtTransaction(
 		return nil, at, nil, nil, notReadyError{err}
 	}
 	config, txs, signer := b.ChainConfig(), block.Transactions(), types.LatestSigner(b.ChainConfig())
-	core.SenderCacher().Recover(signer, txs[:index])
-	at = core.NewEVMBlockContext(block.Header(), b.chain, nil)
+	go recoverSenders(ctx, signer, txs[:index])
+	at = core.NewEVMBlockContext(block.Header(), b.engine.chain, nil)
 	t := &trial{state: s, machine: vm.NewEVM(at, s, config, vm.Config{})}
 	defer context.AfterFunc(ctx, t.machine.Cancel)()
 	core.PreExecution(ctx, block.BeaconRoot(), parent, config, t.machine, block.Number(), block.Time())
@@ -240,4 +257,11 @@ func (b *toolBackend) StateAtTransaction(
 		}
 	}
 	return txs[index], at, s, func() {}, nil
+}
+
+// recoverSenders runs ahead of an execution, on one core, until ctx ends. The library's own would take all, and could not be stopped.
+func recoverSenders(ctx context.Context, signer types.Signer, txs types.Transactions) {
+	for i := len(txs) - 1; i >= 0 && ctx.Err() == nil; i-- { // The execution recovers the first ones itself.
+		_, _ = types.Sender(signer, txs[i]) // It would also meet any error.
+	}
 }

@@ -1340,6 +1340,7 @@ The command removes the last three from a bug that is no longer open.
 | 4813 | [`finish-upgrade` and `status` pass an engine of release 6](4813-an-old-engine-passes-the-upgrade.md) | fixed |
 | 4814 | [A joined chain's block numbers start at 0 again](4814-a-joined-chains-numbers-start-again.md) | open |
 | 4815 | [Each cut from settlement starts a twin's wait for a page anew](4815-each-cut-starts-a-twins-wait-anew.md) | fixed |
+| 4816 | [Traces and searches of logs fill the library's caches with whole blocks](4816-traces-and-searches-fill-the-librarys-caches.md) | fixed |
 | 4900 | [A gateway's stop could cut off the longest call](4900-a-stop-cuts-off-the-longest-call.md) | fixed |
 | 4901 | [One flipped bit in an engine's `genesis.json` kept its chain down](4901-a-bit-in-an-engines-genesis-keeps-its-chain-down.md) | fixed |
 

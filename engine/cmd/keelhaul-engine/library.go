@@ -20,7 +20,6 @@ import (
 	"github.com/ethereum/go-ethereum/eth"
 	"github.com/ethereum/go-ethereum/eth/catalyst"
 	"github.com/ethereum/go-ethereum/eth/ethconfig"
-	"github.com/ethereum/go-ethereum/eth/filters"
 	"github.com/ethereum/go-ethereum/eth/tracers"
 	_ "github.com/ethereum/go-ethereum/eth/tracers/native" // It registers its tracers.
 	"github.com/ethereum/go-ethereum/ethdb"
@@ -158,7 +157,7 @@ func (l *library) serve(engine *execution.Engine, condition conditionService) er
 	if err != nil {
 		return err
 	}
-	logs := filters.NewFilterAPI(filters.NewFilterSystem(l.eth.APIBackend, filters.Config{LogQueryLimit: ethconfig.Defaults.LogQueryLimit}))
+	logs := execution.NewLogSearch(l.eth.APIBackend)
 	l.node.RegisterAPIs(append(tracers.APIs(l.eth.APIBackend), rpc.API{Namespace: "eth", Service: logs}, rpc.API{Namespace: "eth", Service: pending}))
 	l.node.RegisterAPIs([]rpc.API{{Namespace: "eth", Service: condition}})
 	if err := catalyst.Register(l.node, l.eth); err != nil {
