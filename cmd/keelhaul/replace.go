@@ -33,7 +33,7 @@ func (c *cancelCmd) Run(ctx context.Context) error {
 	}
 	gateways, err := c.dial(ctx)
 	if err != nil {
-		return err
+		return c.report(nil, err)
 	}
 	return c.report(gateways.Cancel(ctx, key, c.Tx.list(), c.MaxGasPrice.wei))
 }
@@ -57,11 +57,11 @@ func (c *replaceTxsCmd) Run(ctx context.Context) error {
 	}
 	gateways, err := c.dial(ctx)
 	if err != nil {
-		return err
+		return c.report(nil, err)
 	}
 	calls, err := gateways.Network().CallsOf(crypto.PubkeyToAddress(key.PublicKey), c.Tx.list())
 	if err != nil {
-		return err
+		return c.report(nil, err)
 	}
 	var chainIDs []uint64
 	for i := range calls {
@@ -71,7 +71,7 @@ func (c *replaceTxsCmd) Run(ctx context.Context) error {
 	}
 	options, err := c.options(ctx, gateways, called, chainIDs)
 	if err != nil {
-		return err
+		return c.report(nil, err)
 	}
 	if !c.Alone && c.To == nil {
 		return c.report(gateways.Renew(ctx, key, c.Tx.list(), options, c.change))
@@ -108,10 +108,13 @@ var winnerTexts = map[client.Winner]string{
 	client.NoWinnerYet:    "It is not decided yet.",
 }
 
-// report prints the outcome, and returns the command's error.
+// report prints the outcome, and returns the command's error. r is nil if the command has failed before it looked at the nonces.
 func (c *cancelCmd) report(r *client.Replacement, err error) error {
-	if r == nil {
+	if _, isOfFlags := errors.AsType[flagError](err); isOfFlags {
 		return err
+	}
+	if r == nil {
+		return promisedError{fmt.Errorf("%w\nThis run has sent nothing. The given transactions may have landed, or may still", err)}
 	}
 	if c.JSON {
 		result := map[string]any{"winner": r.Winner, "originals": r.Originals, "txs": inHex(r.Txs), "fates": r.Fates, "receipt": r.Receipt}
