@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A JSON-RPC batch is answered as a whole, and a Pipeline's later requests wait for it. So a request that waits for its delivery would
@@ -26,6 +28,9 @@ func (p *Pipeline) awaitDeliveries(requests []*Future) {
 			}
 			c.promiseAll(p.ctx, repeats)
 			for i, f := range requests {
+				if repeats[i].err != nil {
+					f.undelivered = f.receipt
+				}
 				f.receipt, f.results, f.err = repeats[i].receipt, repeats[i].results, repeats[i].err
 				if !errors.Is(f.err, ErrOutcomeUnknown) {
 					c.unresolved.remove(f.request.id())
@@ -34,4 +39,11 @@ func (p *Pipeline) awaitDeliveries(requests []*Future) {
 			}
 		}()
 	}
+}
+
+// Undelivered waits as Wait does. If the request was promised, and then failed while it waited for its delivery, it returns the receipt,
+// and otherwise nil. Give that to WaitVerdict, since a promise that an override has lost is paid only on a claim.
+func (f *Future) Undelivered() *promise.Receipt {
+	<-f.done
+	return f.undelivered
 }

@@ -131,3 +131,23 @@ func TestATransactionThatIsWatchedLateGetsItsFate(t *testing.T) {
 		}
 	})
 }
+
+// Guarantees: G2.
+func TestARequestThatIsNotDeliveredKeepsItsReceipt(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := new(tinyNetwork)
+		f := clientOf(n.serve(t, jsonrpc.Methods{"keelhaul_promise": func(_ context.Context, p jsonrpc.Params) (result any, err error) {
+			if strings.Contains(string(p[0]), "delivered") {
+				return nil, refusal.PromiseBroken
+			}
+			n.set(func() { result, err = n.promise(p) })
+			return result, err
+		}})).Pipeline(t.Context(), key).Send(Options{WaitFor: Delivered}, step(1))
+		if receipt, err := f.Wait(); receipt != nil || !errors.Is(err, ErrPromiseBroken) {
+			t.Errorf("the request ends in %v, and %v", receipt, err)
+		}
+		if kept := f.Undelivered(); kept == nil || kept.Promise.Legs[0].TxHash != f.Txs()[0].Hash() {
+			t.Errorf("the receipt to claim is %v", kept)
+		}
+	})
+}

@@ -97,9 +97,11 @@ type Future struct {
 	drafts  []draft
 	request Request
 	receipt *promise.Receipt
-	results []*Result
-	err     error
-	done    chan struct{}
+	// undelivered is the receipt that came at the commit, if the wait for the delivery has failed.
+	undelivered *promise.Receipt
+	results     []*Result
+	err         error
+	done        chan struct{}
 	// called is when the request was made. Its relative options count from then.
 	called time.Time
 	copies sentCopies

@@ -247,6 +247,9 @@ func (c *sendCmd) signAndSend(
 	}
 	future := gateways.Pipeline(ctx, key).Send(options, calls...)
 	receipt, err := future.Wait()
+	if undelivered := future.Undelivered(); undelivered != nil {
+		fmt.Fprintf(os.Stderr, "The request was promised. To be paid if that breaks, give this receipt to keelhaul verdict --wait:\n%s\n", undelivered.AppendJSON(nil))
+	}
 	if errors.Is(err, client.ErrUnderpriced) {
 		err = fmt.Errorf("%w\nTo pay that much, raise --max-gas-price", err)
 	}

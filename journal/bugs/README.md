@@ -1335,6 +1335,7 @@ The command removes the last three from a bug that is no longer open.
 | 4775 | [`replace` without calls signs a missed leg for another beneficiary and a lower penalty](4775-replace-drops-a-legs-cover.md) | fixed |
 | 4776 | [A gateway that lies about prices can charge 10,000 base fees](4776-a-gateway-can-charge-10000-base-fees.md) | fixed |
 | 4777 | [`replace` and `cancel` exit with 1 if they reach no gateway, although an earlier run has paid](4777-replace-exits-with-1-although-it-may-pay.md) | fixed |
+| 4778 | [A request that fails while it waits for its delivery loses its receipt](4778-a-failed-delivery-discards-its-receipt.md) | fixed |
 | 4810 | [A damaged manifest leaves old values in an engine, and a seal makes one final](4810-a-damaged-manifest-leaves-old-values.md) | fixed |
 | 4811 | [Two missing tries make the library's workers race](4811-two-missing-tries-race-in-the-library.md) | fixed |
 | 4812 | [A wrong clock at settlement's leader dates the record](4812-settlements-clock-dates-a-payout-a-year-ahead.md) | fixed |

@@ -46,6 +46,11 @@ export class KeelhaulError extends Error {
   declare options?: object
   /** The request's verified receipt. It is set with `already_known`. */
   declare receipt?: Receipt
+  /**
+   * The receipt of a request that was promised, and then failed while it waited for its delivery. Give it to `waitForVerdict`, since a
+   * promise that an override has lost is paid only on a claim.
+   */
+  declare undelivered?: Receipt
 
   constructor(
     readonly reason: Reason,

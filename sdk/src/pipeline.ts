@@ -6,6 +6,7 @@ import { isTransient, isReason, KeelhaulError } from './errors.js'
 import { type Fees, withHeadroom } from './fees.js'
 import type { Gateways, TimedRequest } from './gateways.js'
 import { type Options, refuseUnknown } from './options.js'
+import { asUnknown } from './outcome.js'
 import { pacer, sleep } from './pacing.js'
 import { maxLegs, type Receipt } from './receipt.js'
 import { type Call, cloneSendOptions, type Draft, draftCalls, type DraftRequest, highestDemand, type SendOptions, signDrafts } from './sign.js'
@@ -160,7 +161,7 @@ export class Pipeline {
     const params = requests.map(({ options, calledMs, absolute, txs }) => {
       return { ...options, calledMs, sender, absolute, txs, defersDelivery: options.waitFor === 'delivered' }
     })
-    const undelivered = new Map<string, [Queued, TimedRequest][]>() // by their chains
+    const undelivered = new Map<string, [Queued, TimedRequest, Receipt][]>() // by their chains
     const sentMs = performance.now()
     const outcomes = await this.gateways.promiseAll(params, { areNew: true })
     const again: SignedRequest[] = []
@@ -171,7 +172,7 @@ export class Pipeline {
         const chains = `${[...new Set(request.calls.map(({ chain }) => chain))].sort()}`
         const sent = params[i] as TimedRequest
         if (!sent.defersDelivery) request.resolve(outcome.result)
-        else undelivered.set(chains, [...(undelivered.get(chains) ?? []), [request, { ...sent, defersDelivery: false }]])
+        else undelivered.set(chains, [...(undelivered.get(chains) ?? []), [request, { ...sent, defersDelivery: false }, outcome.result]])
         continue
       }
       const { chainId = 0n, minGasPrice = 0n } = outcome.error as KeelhaulError
@@ -201,12 +202,12 @@ export class Pipeline {
    * Ends requests that have their promise, once their legs are delivered. A JSON-RPC batch is answered as a whole, and later requests
    * wait for it. So if these had waited in their own batch, one chain could hold up the receipts of others.
    */
-  private async awaitDelivery(requests: [Queued, TimedRequest][]) {
+  private async awaitDelivery(requests: [Queued, TimedRequest, Receipt][]) {
     const repeats = requests.map(([, repeat]) => repeat)
-    const outcomes = await this.gateways.inTurn(() => this.gateways.promiseAll(repeats)).catch((error) => repeats.map(() => ({ error })))
-    for (const [i, [request]] of requests.entries()) {
+    const outcomes = await this.gateways.inTurn(() => this.gateways.promiseAll(repeats)).catch((error) => repeats.map(() => ({ error: asUnknown(String(error)) })))
+    for (const [i, [request, , undelivered]] of requests.entries()) {
       const outcome = outcomes[i] as Outcome<Receipt>
-      if (outcome.error) request.reject(outcome.error)
+      if (outcome.error) request.reject(Object.assign(outcome.error, { undelivered }))
       else request.resolve(outcome.result)
     }
   }

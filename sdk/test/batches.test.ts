@@ -2,7 +2,7 @@
 import type { Call, KeelhaulError } from '@keelhaul/sdk'
 import assert from 'node:assert/strict'
 import { describe, test } from 'node:test'
-import { type Address, type Hex, parseTransaction } from 'viem'
+import { type Address, type Hex, keccak256, parseTransaction } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { sleep } from '../src/pacing.js'
 import { network as described, signer } from './mock-network.js'
@@ -111,6 +111,15 @@ test('a request that waits for its delivery holds up no other', async (t) => {
   assert.equal(await Promise.race([waiting, sleep(1_000)]), undefined)
   deliver()
   await waiting
+})
+
+test('a request that is not delivered keeps its receipt', async (t) => {
+  const network = new TinyNetwork()
+  const keelhaul = connect(await network.serve(t, {
+    keelhaul_promise: (request: { txs: [Hex]; waitFor?: string }) => (request.waitFor ? 'promise_broken' : network.promise(request)),
+  }))
+  const error = await endOf(keelhaul.send({ ...step(1n), waitFor: 'delivered' }))
+  assert.deepEqual([error?.reason, error?.undelivered?.promise.legs[0]?.txHash], ['promise_broken', keccak256(error?.txs?.[0] ?? '0x')])
 })
 
 test("the caller's signer and onSigned may use the client, for any number of accounts", async (t) => {
