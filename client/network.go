@@ -79,6 +79,8 @@ type Chain struct {
 	EVM bool
 	// BroughtState is set if the chain has joined with a state. It knows nothing of the transactions before that.
 	BroughtState bool
+	// FirstBlock is the block with which it has joined, if it has kept its numbers, and otherwise 0.
+	FirstBlock uint64
 
 	gaps *[]gap // a pointer, so that chains can be compared
 }
@@ -236,6 +238,7 @@ type describedChain struct {
 	Name                                         string
 	Engine                                       genesis.Engine
 	ChainID, GasLimit, BaseFee, OffsetMs, SlotMs hexutil.Uint64
+	FirstBlock                                   hexutil.Uint64
 	Gaps                                         *[]gap
 	FeeRecipient                                 common.Address
 	BroughtState                                 bool
@@ -245,8 +248,8 @@ func readChains(described []describedChain) (chains []Chain) {
 	for _, c := range described {
 		chains = append(chains, Chain{
 			Name: c.Name, ChainID: uint64(c.ChainID), GasLimit: uint64(c.GasLimit), BaseFee: uint64(c.BaseFee),
-			Offset: millis(c.OffsetMs), gaps: c.Gaps, Slot: millis(c.SlotMs), FeeRecipient: c.FeeRecipient, EVM: c.Engine == genesis.EVM,
-			BroughtState: c.BroughtState,
+			Offset: millis(c.OffsetMs) - millis(c.FirstBlock*c.SlotMs), gaps: c.Gaps, Slot: millis(c.SlotMs), FeeRecipient: c.FeeRecipient, EVM: c.Engine == genesis.EVM,
+			BroughtState: c.BroughtState, FirstBlock: uint64(c.FirstBlock),
 		})
 	}
 	return chains

@@ -227,11 +227,11 @@ func (c *Client) checkHistorySince(ctx context.Context, use nonceUse, moment tim
 	switch reachesBack := !time.Unix(int64(earliest.Timestamp), 0).Add(clockMargin).After(moment); {
 	case reachesBack, earliest.Number <= 1 && !chain.BroughtState:
 		return nil
-	case earliest.Number > 1:
+	case uint64(earliest.Number) > chain.FirstBlock+1:
 		return errMayBePruned
 	}
 	var first hexutil.Uint64
-	err := c.gateways.call(ctx, chainRead(use.chain, "eth_getTransactionCount"), &first, use.sender, "0x0")
+	err := c.gateways.call(ctx, chainRead(use.chain, "eth_getTransactionCount"), &first, use.sender, hexutil.Uint64(chain.FirstBlock))
 	if errors.Is(err, ErrPruned) || err == nil && use.nonce < uint64(first) {
 		return errMayBePruned
 	}

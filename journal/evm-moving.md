@@ -8,7 +8,7 @@
 
 | question | choice | why not the other |
 | --- | --- | --- |
-| Block 0, or the old chain's next number | Block 0 | Contracts that store `block.number` would be safer with the old number. But every store takes a chain to begin at 0, and `BLOCKHASH` would need the old headers. It is the largest thing that is left. |
+| Block 0, or the old chain's next number | Block 0 | Contracts that store `block.number` would be safer with the old number. But every store takes a chain to begin at 0, and `BLOCKHASH` would need the old headers. That was [done later](bugs/4814-a-joined-chains-numbers-start-again.md). |
 | `geth dump`, or `geth snapshot dump` | The first, though it needs preimages | The book keeps accounts by address, and the second has only hashes. |
 | How the sequencers get a million accounts | By the import that follows an override | The record would carry them for ever, and the import exists. |
 | How the nodes get the state | A checkpoint and [a copy](evm-for-ever.md) in the configuration | A command that filled data directories would miss a standby, another host and an empty disk. |

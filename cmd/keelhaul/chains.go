@@ -125,7 +125,7 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 		return err
 	}
 	if brought != nil {
-		terms.BroughtRoot, terms.BroughtDigest = brought.Root, brought.Digest
+		terms.BroughtRoot, terms.BroughtDigest, terms.BroughtNumber = brought.Root, brought.Digest, brought.Number
 	}
 	s, err := parent.connectForChains(ctx)
 	if err != nil {
@@ -237,6 +237,7 @@ func (s *settlementClient) isRegistered(terms *record.ChainTerms) (bool, error) 
 		{"--gas-limit", c.GasLimit == wanted.GasLimit}, {"--fee-recipient", c.FeeRecipient == wanted.FeeRecipient},
 		{"--fee-share", c.FeeSharePercent == wanted.FeeSharePercent},
 		{"--import", c.BroughtRoot == wanted.BroughtRoot && c.BroughtDigest == wanted.BroughtDigest},
+		{"--number", c.BroughtNumber == wanted.BroughtNumber},
 	} {
 		if !term.isSame {
 			return false, fmt.Errorf("there is a chain named %s, which has another %s, and no name is used twice", c.Name, term.flag)

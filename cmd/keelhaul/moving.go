@@ -13,24 +13,25 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain/moving"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // importFlags let add-chain bring the state of a running EVM chain.
 type importFlags struct {
-	Import           string      `and:"import" type:"existingfile" placeholder:"FILE" help:"With --evm: begin with the state in this output of geth dump."`
-	StateRoot        common.Hash `and:"import" placeholder:"HASH" help:"The stateRoot of the block after which --import was dumped."`
-	Timestamp        *uint64     `placeholder:"SECONDS" help:"With --import: the timestamp of that block. Needed if contracts read the time, and the chain lacks the contract of EIP-4788, which tells it."`
-	RestartNumbers   bool        `help:"With --import: go on although contracts read block.number, which starts at 0 again."`
-	ClearDelegations bool        `help:"With --import: remove the code that accounts have delegated by EIP-7702."`
+	Import           string               `and:"import" type:"existingfile" placeholder:"FILE" help:"With --evm: begin with the state in this output of geth dump."`
+	StateRoot        common.Hash          `and:"import" placeholder:"HASH" help:"The stateRoot of the block after which --import was dumped."`
+	Number           *promise.BlockNumber `placeholder:"N" help:"With --import: the number of that block, from which the chain counts on. With 0 it starts again. Needed if contracts read block.number."`
+	Timestamp        *uint64              `placeholder:"SECONDS" help:"With --import: the timestamp of that block. Needed if contracts read the time, and the chain lacks the contract of EIP-4788, which tells it."`
+	ClearDelegations bool                 `help:"With --import: remove the code that accounts have delegated by EIP-7702."`
 }
 
 // read returns the checked state, or nil if the chain brings none.
 func (f *importFlags) read(isEVM bool) (*moving.Import, error) {
 	switch {
-	case f.Import == "" && !f.ClearDelegations && !f.RestartNumbers && f.Timestamp == nil:
+	case f.Import == "" && !f.ClearDelegations && f.Number == nil && f.Timestamp == nil:
 		return nil, nil
 	case f.Import == "" || !isEVM:
-		return nil, errors.New("--import needs --evm, and --clear-delegations, --restart-numbers and --timestamp need --import")
+		return nil, errors.New("--import needs --evm, and --clear-delegations, --number and --timestamp need --import")
 	}
 	file, err := os.Open(f.Import)
 	if err != nil {
@@ -59,6 +60,9 @@ func (f *importFlags) read(isEVM bool) (*moving.Import, error) {
 	if !dump.Dropped.IsZero() {
 		fmt.Printf("%s more were at the addresses of Keelhaul's vaults and filler, which begin anew.\n", inEther(dump.Dropped.ToBig()))
 	}
+	if f.Number != nil {
+		brought.Number = *f.Number
+	}
 	if f.Timestamp != nil {
 		brought.LastTime = max(brought.LastTime, *f.Timestamp)
 	}
@@ -78,9 +82,8 @@ func (f *importFlags) checkWhatGoesBack(dump *evm.Dump) error {
 	if readers := dump.Readers[evm.ReadsTime]; len(readers) > 0 && dump.LastTime == 0 && f.Timestamp == nil {
 		problems = append(problems, fmt.Errorf("the contracts %s read the time, which must not go back; add --timestamp with that of the dump's block", named(readers)))
 	}
-	if readers := dump.Readers[evm.ReadsNumber]; len(readers) > 0 && !f.RestartNumbers {
-		problems = append(problems, fmt.Errorf("the contracts %s read block.number, which starts at 0 again, so what they have locked until some block "+
-			"would stay locked for longer; if none is harmed, add --restart-numbers", named(readers)))
+	if readers := dump.Readers[evm.ReadsNumber]; len(readers) > 0 && f.Number == nil {
+		problems = append(problems, fmt.Errorf("the contracts %s read block.number, which must not go back; add --number with that of the dump's block", named(readers)))
 	}
 	return errors.Join(problems...)
 }

@@ -19,10 +19,9 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/chain/moving"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func TestNoChainJoinsBeforeTheTimeOfItsLastBlock(t *testing.T) {
@@ -79,16 +78,10 @@ func TestNoContractSeesItsBlockNumberGoBack(t *testing.T) {
 	if _, err := flags.read(true); err == nil || !strings.Contains(err.Error(), common.Address{1}.Hex()) {
 		t.Errorf("the import does not name the contract, and ends with %v", err)
 	}
-	flags.RestartNumbers = true
-	brought, err := flags.read(true)
-	rulestest.Must(t, err)
-	knownbug.Expect(t, 4814, func() error {
-		g := rulestest.SmallGenesis()
-		g.Chains[0].UseEVM()
-		g.Chains[0].BroughtRoot = brought.Root
-		if protocol.StartHeader(g, 0).Number == 0 {
-			return errors.New("the chain starts at block 0, whatever its old number was")
+	for _, number := range []promise.BlockNumber{0, 5_000_000} {
+		flags.Number = &number
+		if brought, err := flags.read(true); err != nil || brought.Number != number {
+			t.Errorf("with --number %d, the import is %+v, %v", number, brought, err)
 		}
-		return nil
-	})
+	}
 }

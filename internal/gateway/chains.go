@@ -127,13 +127,16 @@ func describeChains(rules *genesis.Genesis) (open, removed []map[string]any) {
 			"name": c.Name, "chainId": hexutil.Uint64(c.ChainID), "gasLimit": hexutil.Uint64(c.GasLimit),
 			"baseFee": hexutil.Uint64(c.BaseFee), "feeRecipient": c.FeeRecipient, "slotMs": hexutil.Uint64(rules.Slot(i)),
 			// With a late start and the gaps counted into the offset, one formula gives the coming seals of all chains.
-			"offsetMs": hexutil.Uint64(uint64(rules.SealMs(i, 0)-rules.TimeMs) + c.DelayMs(math.MaxUint64)),
+			"offsetMs": hexutil.Uint64(uint64(rules.UndelayedSealMs(i, c.BroughtNumber)-rules.TimeMs) + c.DelayMs(math.MaxUint64)),
 		}
 		if c.IsEVM() {
 			described["engine"] = c.Engine
 		}
 		if c.HasBroughtState() {
 			described["broughtState"] = true
+		}
+		if c.BroughtNumber > 0 {
+			described["firstBlock"] = hexutil.Uint64(c.BroughtNumber)
 		}
 		if len(c.Gaps) > 0 {
 			described["gaps"] = describeGaps(c.Gaps)

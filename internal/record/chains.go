@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // ChainTerms are the parameters of an operator transaction that adds, changes or removes a chain. RemoveChain reads only
@@ -23,6 +24,8 @@ type ChainTerms struct {
 	// These came with release 6.
 	FeeSharePercent            uint64      `rlp:"optional"`
 	BroughtRoot, BroughtDigest common.Hash `rlp:"optional"`
+	// BroughtNumber came with release 7.
+	BroughtNumber promise.BlockNumber `rlp:"optional"`
 }
 
 // Chain returns the chain that AddChain registers, without its start.
@@ -31,6 +34,7 @@ func (t *ChainTerms) Chain() genesis.Chain {
 		Name: t.Name, ChainID: t.ChainID, GasLimit: t.GasLimit, BaseFee: t.BaseFee,
 		SlotMs: int64(t.SlotMs), OffsetMs: int64(t.OffsetMs), Engine: t.Engine,
 		FeeSharePercent: t.FeeSharePercent, BroughtRoot: t.BroughtRoot, BroughtDigest: t.BroughtDigest,
+		BroughtNumber: t.BroughtNumber,
 	}
 	c.Unfunded = c.HasBroughtState()
 	if t.FeeRecipient != nil {

@@ -1340,7 +1340,7 @@ The command removes the last three from a bug that is no longer open.
 | 4811 | [Two missing tries make the library's workers race](4811-two-missing-tries-race-in-the-library.md) | fixed |
 | 4812 | [A wrong clock at settlement's leader dates the record](4812-settlements-clock-dates-a-payout-a-year-ahead.md) | fixed |
 | 4813 | [`finish-upgrade` and `status` pass an engine of release 6](4813-an-old-engine-passes-the-upgrade.md) | fixed |
-| 4814 | [A joined chain's block numbers start at 0 again](4814-a-joined-chains-numbers-start-again.md) | open |
+| 4814 | [A joined chain's block numbers start at 0 again](4814-a-joined-chains-numbers-start-again.md) | fixed |
 | 4815 | [Each cut from settlement starts a twin's wait for a page anew](4815-each-cut-starts-a-twins-wait-anew.md) | fixed |
 | 4816 | [Traces and searches of logs fill the library's caches with whole blocks](4816-traces-and-searches-fill-the-librarys-caches.md) | fixed |
 | 4900 | [A gateway's stop could cut off the longest call](4900-a-stop-cuts-off-the-longest-call.md) | fixed |

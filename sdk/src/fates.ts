@@ -17,14 +17,14 @@ const clockMarginMs = 60_000
 export type Fate = 'landed' | 'replaced' | 'open' | 'pruned' | 'missed'
 
 /** What at most one transaction can have in a block. `id` is equal for equal uses. */
-export type NonceUse = { chain: string; sender: Address; nonce: number; id: string; mayBeBrought?: boolean }
+export type NonceUse = { chain: string; sender: Address; nonce: number; id: string; mayBeBrought?: boolean; firstBlock?: bigint }
 
 export async function nonceOf(network: Network, tx: Hex): Promise<NonceUse> {
   const { chainId = 0, nonce = 0 } = parseTransaction(tx)
-  const { name: chain, broughtState = false } = chainById(network, BigInt(chainId)) ?? {}
+  const { name: chain, broughtState = false, firstBlock = 0n } = chainById(network, BigInt(chainId)) ?? {}
   if (chain === undefined) throw new KeelhaulError('unknown_chain', `unknown_chain: a transaction is for chain ${chainId}`)
   const sender = await recoverTransactionAddress({ serializedTransaction: tx as TransactionSerialized })
-  return { chain, sender, nonce, id: `${chainId} ${sender} ${nonce}`, mayBeBrought: broughtState }
+  return { chain, sender, nonce, id: `${chainId} ${sender} ${nonce}`, mayBeBrought: broughtState, firstBlock }
 }
 
 /**
@@ -47,15 +47,15 @@ export function blockOf(pool: EndpointPool, chain: string, hash: Hash): Promise<
  * or for one from before it joined, as for an unknown one.
  */
 export async function hasHistorySince(pool: EndpointPool, use: NonceUse, sinceMs: number): Promise<boolean> {
-  const path = `chain/${use.chain}`
+  const [path, firstBlock] = [`chain/${use.chain}`, use.firstBlock ?? 0n]
   const read = (earliest: { number: Hex; timestamp: Hex }) => {
-    const isFirst = parseQuantity(earliest.number) <= 1n
+    const isFirst = parseQuantity(earliest.number) <= firstBlock + 1n
     return { isFirst, reachesBack: (isFirst && !use.mayBeBrought) || Number(parseQuantity(earliest.timestamp)) * 1000 + clockMarginMs <= sinceMs }
   }
   const { isFirst, reachesBack } = await pool.call({ name: 'eth_getBlockByNumber', path }, read, 'earliest', false)
   if (reachesBack || !isFirst) return reachesBack
   try {
-    return await pool.call({ name: 'eth_getTransactionCount', path }, (first) => parseQuantity(first) <= use.nonce, use.sender, '0x0')
+    return await pool.call({ name: 'eth_getTransactionCount', path }, (first) => parseQuantity(first) <= use.nonce, use.sender, `0x${firstBlock.toString(16)}`)
   } catch (error) {
     if (isForgotten(error)) return false
     throw error

@@ -8,7 +8,7 @@ export type Rollup = {
   chainId: bigint
   gasLimit: bigint
   baseFee: bigint
-  /** It includes the time from the genesis to the start of a chain that was added later, and the `gaps`. */
+  /** It includes the time from the genesis to the start of a chain that was added later, and the `gaps`. It may be negative if the chain has joined with its numbers. */
   offsetMs: bigint
   /** The times in which the chain sealed no blocks. A block before a gap sealed that much earlier. */
   gaps?: { beforeBlock: bigint; lengthMs: bigint }[]
@@ -22,6 +22,8 @@ export type Rollup = {
   engine?: 'evm'
   /** It is set if the chain has joined with a state. It knows nothing of the transactions before that. */
   broughtState?: boolean
+  /** The block with which it has joined, if it has kept its numbers. */
+  firstBlock?: bigint
 }
 
 /** A key whose receipts are valid if their deadline is at most `lastDeadline`. */
@@ -67,11 +69,12 @@ const parseRollup = ({ name, chainId, gasLimit, baseFee, offsetMs, slotMs, ...op
   chainId: BigInt(chainId),
   gasLimit: BigInt(gasLimit),
   baseFee: BigInt(baseFee),
-  offsetMs: BigInt(offsetMs),
+  offsetMs: BigInt(offsetMs) - BigInt(optional.firstBlock ?? 0) * BigInt(slotMs ?? 0),
   ...(slotMs && { slotMs: BigInt(slotMs) }),
   ...(optional.feeRecipient && { feeRecipient: optional.feeRecipient }),
   ...(optional.engine === 'evm' && { engine: optional.engine }),
   ...(optional.broughtState && { broughtState: true }),
+  ...(optional.firstBlock && { firstBlock: BigInt(optional.firstBlock) }),
   ...(optional.gaps && {
     gaps: optional.gaps.map((gap) => ({ beforeBlock: BigInt(gap.beforeBlock), lengthMs: BigInt(gap.lengthMs) })),
   }),

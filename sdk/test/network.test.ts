@@ -71,3 +71,9 @@ test('a deadline that a retired key may not reach is rejected while settlement i
     await assert.rejects(keelhaul.getReceipt({ requestId: promise.requestId }), hasFlaw('deadline'))
   }
 })
+
+test('the offset of a chain that has kept its numbers is that of its block 0', async (t) => {
+  const chains = network.chains.map((chain) => ({ ...chain, offsetMs: 6000n, slotMs: 2000n, firstBlock: 700_000_000n }))
+  const keelhaul = await clientOf(t, { keelhaul_network: () => ({ ...network, chains }) })
+  assert.equal((await keelhaul.getNetwork()).chains[0]?.offsetMs, 6000n - 700_000_000n * 2000n)
+})

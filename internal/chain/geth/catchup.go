@@ -21,7 +21,7 @@ func (e *Engine) catchUp(ctx context.Context, target blockstore.ID) error {
 	}
 	shared, err := e.lastSharedBlock(ctx, min(promise.BlockNumber(head.Number), target.Number))
 	if e.Disk != nil && (err == nil || errors.Is(err, errNoSharedState)) {
-		shared, err = e.chooseStart(ctx, gap{shared: shared, target: target.Number, isShared: err == nil, isEmpty: head.Number == 0})
+		shared, err = e.chooseStart(ctx, gap{shared: shared, target: target.Number, isShared: err == nil, isEmpty: promise.BlockNumber(head.Number) <= e.start()})
 	}
 	for number := shared + 1; err == nil && number <= target.Number; number++ {
 		if err = e.sealAgain(ctx, number); e.Disk != nil && errors.Is(err, errDiffers) {
@@ -50,8 +50,8 @@ func (e *Engine) lastSharedBlock(ctx context.Context, number promise.BlockNumber
 	}
 	kept, err := e.Client.Kept(ctx)
 	for ; err == nil && uint64(number) >= kept.States; number-- {
-		if number == 0 {
-			return 0, nil
+		if number == e.start() {
+			return number, nil
 		}
 		own := e.blocks.Current(number)
 		if own == nil {

@@ -83,8 +83,8 @@ func (e *Engine) leadsTo(id blockstore.ID, target promise.BlockNumber) bool {
 func (e *Engine) firstStateFor(target promise.BlockNumber) *copies.StateFile {
 	for _, file := range e.Disk.FirstStates() {
 		id := file.Block()
-		isBrought := id.Number == 0 && id != blockstore.ID{}
-		if isBrought && e.hasBlocks(0, target) || e.leadsTo(id, target) {
+		isBrought := id.Number == e.start() && id != blockstore.ID{}
+		if isBrought && e.hasBlocks(id.Number, target) || e.leadsTo(id, target) {
 			return file
 		}
 	}

@@ -28,8 +28,8 @@ import (
 // A Disk is the part of a node's disk that serves its engine. Any goroutine may call it.
 type Disk interface {
 	State() *copies.StateFile
-	// FirstStates returns the intact copies with which the node's blocks may begin, oldest first: that of block 0 of a chain that
-	// has brought a state, and those that an archive has kept.
+	// FirstStates returns the intact copies with which the node's blocks may begin, oldest first: the one that the chain
+	// has brought, and those that an archive has kept.
 	FirstStates() []*copies.StateFile
 	// KeepAsFirstState adds the present copy to those.
 	KeepAsFirstState() error
@@ -60,6 +60,9 @@ func (e *Engine) retention() engineapi.Retention {
 	return e.Disk.Retention()
 }
 
+// start returns the number of the chain's first block.
+func (e *Engine) start() promise.BlockNumber { return e.genesis.Chains[e.chain].BroughtNumber }
+
 func (e *Engine) grace() time.Duration {
 	return time.Duration(e.genesis.GraceBlocks) * time.Duration(e.genesis.SettlementBlockMs) * time.Millisecond
 }
@@ -78,7 +81,7 @@ func (e *Engine) limitAfterLoss(now time.Time, head promise.BlockNumber) time.Du
 // isReplayLong reports whether the slowest contracts could take that long over the blocks after one number, up to another. A block
 // that this node lacks counts as an empty one.
 func (e *Engine) isReplayLong(after, last promise.BlockNumber, limit time.Duration) bool {
-	for number := last; number > after && limit > 0; number-- {
+	for number := last; number > max(after, e.start()) && limit > 0; number-- {
 		limit -= replayPerBlock
 		if b := e.blocks.Current(number); b != nil {
 			legs := uint64(blockstore.Positions(b.Parts))
@@ -101,7 +104,7 @@ func (e *Engine) keepCopy(ctx context.Context) {
 		final, isUrgent := e.Disk.StateWanted()
 		isFirst := copied.Number+1 < firstOrder && firstOrder <= final.Number+1
 		isLong := e.isReplayLong(copied.Number, final.Number, e.limitAfterLoss(time.Now(), final.Number))
-		if final.Number <= copied.Number || !(isLong || isUrgent || isFirst) || !e.holdsState(ctx, final) {
+		if final.Number <= max(copied.Number, e.start()) || !(isLong || isUrgent || isFirst) || !e.holdsState(ctx, final) {
 			continue
 		}
 		began := time.Now()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -210,11 +211,14 @@ func (h *History) Oldest() (promise.BlockNumber, error) {
 	for h.complete > 1 && h.Blocks.Current(h.complete-1) != nil {
 		h.complete--
 	}
-	if h.complete == 1 {
-		return 0, err
+	if h.complete <= h.start()+1 {
+		return h.start(), err
 	}
 	return h.complete, err
 }
+
+// start returns the number of the chain's first block.
+func (h *History) start() promise.BlockNumber { return h.Genesis.Chains[h.Chain].BroughtNumber }
 
 // Earliest returns the first block that has not been pruned, whether or not this node holds it now.
 func (h *History) Earliest() (promise.BlockNumber, error) {
@@ -225,17 +229,23 @@ func (h *History) Earliest() (promise.BlockNumber, error) {
 	if err := h.CheckRepaired(); err != nil {
 		return 0, err
 	}
-	if first := max(h.Blocks.Floor(), min(h.Blocks.Oldest(), h.Kept.Block())); first > 1 {
+	if first := max(h.Blocks.Floor(), min(h.Blocks.Oldest(), h.Kept.Block())); first > h.start()+1 {
 		return first, nil
 	}
-	return 0, nil
+	return h.start(), nil
 }
 
 // Block returns a sealed block, or a refusal if the history does not hold the block.
 func (h *History) Block(number promise.BlockNumber) (*Block, error) {
-	if number == 0 {
+	if number == 0 || number == h.start() {
 		header := protocol.GenesisHeader(h.Genesis, h.Chain)
+		if number < header.Number { // Ethereum's tools tell chains apart by their block 0.
+			header.Number, header.Executed = 0, evm.Encode(evm.GenesisHeader(h.Genesis, h.Chain))
+		}
 		return &Block{Header: header, Hash: header.Hash(h.Genesis)}, nil
+	}
+	if number < h.start() {
+		return nil, refusal.Pruned.Saying("block %d is from before the chain joined this network, with block %d; ask its old node", number, h.start())
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -81,7 +81,7 @@ func (d *Departure) openImport() (brought *salvage.StoppedDisk, dir string, err 
 // salvage returns the blocks up to the final one, or all if that is unknown. The first of the disks is From.
 func (d *Departure) salvage(disks []*salvage.StoppedDisk) (*salvage.Remains, error) {
 	stopped, rules := disks[0], &d.Genesis.Chains[d.Chain]
-	if stopped.Saved.Final.ChainID != rules.ChainID || stopped.Last() == 0 {
+	if stopped.Saved.Final.ChainID != rules.ChainID || stopped.Last() == rules.BroughtNumber {
 		return nil, fmt.Errorf("%s has no blocks of %s", d.From, rules.Name)
 	}
 	wanted, end := salvage.Salvage{Genesis: d.Genesis, Chain: d.Chain, Disks: disks}, stopped.Last()

@@ -16,12 +16,15 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
-// An Import is the state of block 0 of a chain that joins.
+// An Import is the first state of a chain that joins.
 type Import struct {
 	// Root and Digest are for genesis.Chain.
 	Root, Digest common.Hash
+	// Number is that of the old chain's last block, or 0 if the numbers start again.
+	Number promise.BlockNumber
 	// Senders counts the accounts without code, and Ether sums their balances.
 	Senders int
 	Ether   uint256.Int
@@ -48,18 +51,22 @@ func NewImport(dump *evm.Dump) *Import {
 	return i
 }
 
-// Write durably writes a checkpoint, a copy of the state and a genesis for stock geth, all of block 0, once the chain is in the record.
+// Write durably writes a checkpoint and a copy of the state, once the chain is in the record. If those are of block 0, it adds a genesis
+// for stock geth.
 func (i *Import) Write(dir string, g *genesis.Genesis, chain int) error {
 	if err := errors.Join(disk.MakeDir(disk.OS, filepath.Dir(dir)), disk.MakeDir(disk.OS, dir)); err != nil {
 		return err
 	}
-	writeCopy := func(w io.Writer) error { return i.dump.WriteCopy(w, evm.GenesisHeader(g, chain)) }
+	headers := evm.BroughtHeaders(g, chain)
+	writeCopy := func(w io.Writer) error { return i.dump.WriteCopy(w, headers[0], headers[1:]...) }
 	if err := disk.WriteFile(filepath.Join(dir, copies.StateFileName), writeCopy); err != nil {
 		return err
 	}
 	writeGenesis := func(w io.Writer) error { return i.dump.WriteGenesis(w, g, chain) }
-	if err := disk.WriteFile(filepath.Join(dir, engineapi.GenesisFile), writeGenesis); err != nil {
-		return err
+	if g.Chains[chain].BroughtNumber == 0 {
+		if err := disk.WriteFile(filepath.Join(dir, engineapi.GenesisFile), writeGenesis); err != nil {
+			return err
+		}
 	}
 	return disk.WriteFile(filepath.Join(dir, copies.CheckpointFile), machine.StateWith(g, chain, i.table).Checkpoint(0).Write)
 }

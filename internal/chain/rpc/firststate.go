@@ -22,6 +22,10 @@ func genesisServer(s *Source) func(http.ResponseWriter, *http.Request) error {
 			http.Error(w, "this chain has no EVM", http.StatusNotFound)
 			return nil
 		}
+		if s.Rules.BroughtNumber > 0 {
+			http.Error(w, "this chain has joined at a later block than 0, at which stock geth cannot start", http.StatusNotFound)
+			return nil
+		}
 		w.Header().Set("Content-Type", "application/json")
 		out := timedWriter{w, context.Background()}
 		if !s.Rules.HasBroughtState() {

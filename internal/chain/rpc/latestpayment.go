@@ -39,19 +39,20 @@ func (a *api) mayHaveBrought(ctx context.Context, sender common.Address, nonce u
 		return false
 	}
 	var first hexutil.Uint64
-	result, err := a.geth.read(ctx, 0, "eth_getTransactionCount", sender, "0x0")
+	result, err := a.geth.read(ctx, a.rules.BroughtNumber, "eth_getTransactionCount", sender, hexutil.Uint64(a.rules.BroughtNumber))
 	return err != nil || json.Unmarshal(result, &first) != nil || nonce < uint64(first)
 }
 
 // checkSpenderIsKnown fails with refusal.Pruned unless a nonce is unspent, is that of the sender's latest payment, or was
 // spent in a block whose accounts can still be read.
 func (a *api) checkSpenderIsKnown(ctx context.Context, sender common.Address, nonce uint64, final promise.BlockNumber, knowsLatest bool) error {
+	blocks := final - a.rules.BroughtNumber
 	for depth := promise.BlockNumber(0); ; depth = max(1, 2*depth) {
-		account, err := a.account(ctx, sender, &blockTag{number: final - min(final, depth)})
+		account, err := a.account(ctx, sender, &blockTag{number: final - min(blocks, depth)})
 		if err != nil || nonce >= account.Nonce || depth == 0 && knowsLatest && nonce+1 == account.Nonce {
 			return err
 		}
-		if depth >= final {
+		if depth >= blocks {
 			return refusal.Pruned.Saying("the nonce was spent before %s joined this network; ask its old node by which transaction", a.rules.Name)
 		}
 	}

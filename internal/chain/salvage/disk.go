@@ -74,7 +74,7 @@ func OpenImport(fsys disk.FS, g *genesis.Genesis, chain int, dir string) (*Stopp
 		return nil, err
 	}
 	first := protocol.GenesisHeader(g, chain)
-	if id := (blockstore.ID{Hash: first.Hash(g)}); d.checkpointPath == "" || d.Saved.Final.Hash(g) != id.Hash || d.state.Block() != id {
+	if id := (blockstore.ID{Number: first.Number, Hash: first.Hash(g)}); d.checkpointPath == "" || d.Saved.Final.Hash(g) != id.Hash || d.state.Block() != id {
 		return nil, errors.Join(disk.ErrCorrupt, d.Close())
 	}
 	return d, nil

@@ -13,7 +13,7 @@ import (
 // findEngineState looks for the latest copy of an engine's state whose block leads to the head. If there is none, it returns the last
 // block that is intact on no disk, or 0.
 func (r *Remains) findEngineState() (missing promise.BlockNumber, err error) {
-	for id := r.state.FinalID(); id.Number > 0; {
+	for id := r.state.FinalID(); id.Number > r.start(); {
 		records, err := r.records(id)
 		if err != nil || records == nil {
 			return id.Number, err
@@ -48,3 +48,6 @@ func (r *Remains) EngineStart() promise.BlockNumber {
 func (s *Salvage) lacksAccounts(d *StoppedDisk) bool {
 	return d.checkpointPath == "" && s.Genesis.Chains[s.Chain].HasBroughtState()
 }
+
+// start returns the number of the chain's first block, which no disk has among its blocks.
+func (s *Salvage) start() promise.BlockNumber { return s.Genesis.Chains[s.Chain].BroughtNumber }

@@ -18,7 +18,7 @@ func (s *Salvage) mend() error {
 	}
 	isSeen := map[blockstore.ID]bool{}
 	for _, id := range finals {
-		for id.Number > 0 && !isSeen[id] {
+		for id.Number > s.start() && !isSeen[id] {
 			isSeen[id] = true
 			b, err := s.findOrMend(id)
 			if err != nil {

@@ -424,7 +424,7 @@ func (r *Remains) Write(fsys disk.FS, dir string, retainBytes int64) error {
 	if err := errors.Join(r.walk(r.FirstUnpruned(), blocks.Add), r.writeIndex(fsys, dir, blocks), blocks.Sync(), blocks.Close(), r.writeEngineState(fsys, dir)); err != nil {
 		return err
 	}
-	if r.state.LastFinal() == 0 && r.Genesis.Chains[r.Chain].HasBroughtState() { // Its nodes take that from the configuration.
+	if r.state.LastFinal() == r.start() && r.Genesis.Chains[r.Chain].HasBroughtState() { // Its nodes take that from the configuration.
 		return nil
 	}
 	return disk.WriteFileOn(fsys, filepath.Join(dir, copies.CheckpointFile), r.state.FromHead().Checkpoint(0).Write)

@@ -18,7 +18,7 @@ func (d *Store) checkpointIfDue(now time.Time, s *machine.State) {
 	tuning, saved := &d.node.Net.Tuning, d.saved.Load()
 	limit := min(checkpointRatio*max(minCheckpointBytes, saved.bytes), tuning.RetainMiB<<20/4)
 	age := now.Sub(time.UnixMilli(s.SealMs(saved.block)))
-	isMissing := saved.bytes == 0 && s.LastFinal() > 0
+	isMissing := saved.bytes == 0 && s.LastFinal() > s.Rules().BroughtNumber
 	isStale := s.LastFinal() != saved.block && (d.grownBytes >= limit || age >= tuning.RetainFor/2)
 	if d.checkpointing || d.failed || !(isMissing || isStale) {
 		return

@@ -31,6 +31,9 @@ func (d *Store) serveIndex(argument []byte, w io.Writer) error {
 // migrateIndex takes over the index of a disk from before release 5. On a full disk, that waits for the next start.
 func (d *Store) migrateIndex() error {
 	h := d.History
+	if brought := h.Genesis.Chains[h.Chain].BroughtNumber; brought > 0 { // No earlier release had such a chain.
+		return h.Pruned.StartAfter(brought)
+	}
 	if !h.Pruned.IsNew() {
 		return nil
 	}

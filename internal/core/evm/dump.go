@@ -206,13 +206,13 @@ func (d *Dump) WriteGenesis(to io.Writer, g *genesis.Genesis, chain int) error {
 	return out.Flush() // It reports any earlier failure.
 }
 
-// WriteCopy writes the state as a copy after a block 0 with its root.
-func (d *Dump) WriteCopy(to io.Writer, first *types.Header) error {
+// WriteCopy writes the state as a copy after a first block with its root.
+func (d *Dump) WriteCopy(to io.Writer, first *types.Header, ancestors ...*types.Header) error {
 	byKey := make(map[common.Hash]*dumpedAccount, len(d.accounts))
 	for address, a := range d.accounts {
 		byKey[crypto.Keccak256Hash(address[:])] = a
 	}
-	w := NewStateWriter(to, &StateBlocks{Block: types.NewBlockWithHeader(first).WithBody(types.Body{Withdrawals: types.Withdrawals{}})})
+	w := NewStateWriter(to, &StateBlocks{Ancestors: ancestors, Block: types.NewBlockWithHeader(first).WithBody(types.Body{Withdrawals: types.Withdrawals{}})})
 	for _, key := range slices.SortedFunc(maps.Keys(byKey), func(a, b common.Hash) int { return bytes.Compare(a[:], b[:]) }) {
 		a := byKey[key]
 		if err := w.Account(key, &a.StateAccount, func(common.Hash) []byte { return a.code }); err != nil {

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"maps"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -56,6 +57,25 @@ func GenesisHeader(g *genesis.Genesis, chain int) *types.Header {
 		h.Root = g.FirstRoot(chain, func() common.Hash { return stateRoot(firstAccounts(g, chain)) })
 	}
 	return h
+}
+
+// BroughtHeaders returns the header of the block that has a chain's first state, and then those of the empty blocks that stand in for
+// what BLOCKHASH can see from there.
+func BroughtHeaders(g *genesis.Genesis, chain int) []*types.Header {
+	const visibleHashes = 256
+	last := g.Chains[chain].BroughtNumber
+	first := GenesisHeader(g, chain)
+	var headers []*types.Header
+	for number := last - min(last, visibleHashes); number <= last; number++ {
+		h := types.CopyHeader(first)
+		h.Number, h.Time = new(big.Int).SetUint64(uint64(number)), uint64(g.SealMs(chain, number)/1000)
+		if len(headers) > 0 {
+			h.ParentHash = headers[len(headers)-1].Hash()
+		}
+		headers = append(headers, h)
+	}
+	slices.Reverse(headers)
+	return headers
 }
 
 func stateRoot(alloc types.GenesisAlloc) common.Hash {

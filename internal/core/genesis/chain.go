@@ -60,6 +60,9 @@ type Chain struct {
 	// accounts. Such a chain is Unfunded, since its ether is its own.
 	BroughtRoot   common.Hash `json:"broughtRoot,omitzero" pb:"652"`
 	BroughtDigest common.Hash `json:"broughtDigest,omitzero" pb:"653"`
+	// BroughtNumber is the last block that such a chain had before, which here has that state in place of block 0. The network has
+	// no earlier block.
+	BroughtNumber promise.BlockNumber `json:"broughtNumber,omitzero" pb:"1481"`
 	// FeeSharePercent is the fee recipient's share of the fees, or 0 for half.
 	FeeSharePercent uint64 `json:"feeSharePercent,omitzero" pb:"654"`
 
@@ -204,7 +207,10 @@ func (g *Genesis) validateChains(p *problems) {
 		p.require(c.SlotMs == 0 || (c.SlotMs >= MinSlotMs && c.SlotMs <= maxSlotMs),
 			"set %s's slotMs to between %d and %d", c.Name, MinSlotMs, maxSlotMs)
 		p.require(c.OffsetMs == 0 || (c.OffsetMs > 0 && c.OffsetMs < g.Slot(i)), "set %s's offsetMs to between 0 and slotMs", c.Name)
-		p.require(c.StartMs == 0 || (c.StartMs >= g.TimeMs && c.StartMs < maxTimeMs), "remove %s's startMs", c.Name)
+		p.require(c.StartMs == 0 || (c.StartMs > 0 && c.StartMs+int64(c.BroughtNumber)*g.Slot(i) >= g.TimeMs && c.StartMs < maxTimeMs), "remove %s's startMs", c.Name)
+		// Its block 0 gets the time that it would have had, which must be after 1970.
+		p.require(c.BroughtNumber == 0 || c.HasBroughtState() && uint64(c.BroughtNumber) < uint64(g.TimeMs/max(g.Slot(i), 1)),
+			"only a chain that brings a state can bring a number, and with %s's slot that must be below %d", c.Name, g.TimeMs/max(g.Slot(i), 1))
 		for j, gap := range c.Gaps {
 			follows := j == 0 || (gap.From > c.Gaps[j-1].From && gap.DelayMs > c.Gaps[j-1].DelayMs)
 			p.require(follows && gap.From > 0 && gap.DelayMs < maxTimeMs, "remove %s's gaps", c.Name)

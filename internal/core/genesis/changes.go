@@ -13,7 +13,7 @@ import (
 // The methods here make the next Registry. They are part of the rules of the record, so what they accept and what they
 // return must stay the same for every block that exists.
 
-// AddChain returns g with another chain, whose block 0 lies in the slot of timeMs. Slots count from the genesis, so
+// AddChain returns g with another chain, whose first block lies in the slot of timeMs. Slots count from the genesis, so
 // chains with equal slots and offsets seal together.
 func (g *Genesis) AddChain(c Chain, timeMs int64) (*Genesis, error) {
 	if i := g.ChainByID(c.ChainID); i >= 0 {
@@ -34,7 +34,7 @@ func (g *Genesis) AddChain(c Chain, timeMs int64) (*Genesis, error) {
 		return nil, errors.Join(p...)
 	}
 	age := min(max(timeMs, g.TimeMs), maxTimeMs-1) - g.TimeMs
-	next.Chains[index].StartMs = g.TimeMs + age - age%next.Slot(index)
+	next.Chains[index].StartMs = g.TimeMs + age - age%next.Slot(index) - int64(c.BroughtNumber)*next.Slot(index)
 	return next, nil
 }
 

@@ -86,11 +86,12 @@ func TxRoot(hashes []common.Hash) (root common.Hash) {
 	return root
 }
 
-// GenesisHeader returns a chain's block 0, which is final from the start.
+// GenesisHeader returns a chain's first block, which is final from the start. That is block 0, unless the chain has brought a number.
 func GenesisHeader(g *genesis.Genesis, chain int) Header {
 	h := Header{ChainID: g.Chains[chain].ChainID, ParentHash: g.Origin(), TxRoot: TxRoot(nil)}
 	if g.Chains[chain].IsEVM() {
-		h.Executed, h.StateDigest = evm.Encode(evm.GenesisHeader(g, chain)), g.Chains[chain].BroughtDigest
+		h.Executed, h.StateDigest = evm.Encode(evm.BroughtHeaders(g, chain)[0]), g.Chains[chain].BroughtDigest
+		h.Number = g.Chains[chain].BroughtNumber
 	}
 	return h
 }

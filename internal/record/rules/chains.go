@@ -43,6 +43,8 @@ func (s *State) rulesAfter(tx *record.OperatorTx, timeMs int64) (*genesis.Genesi
 		return nil, errors.New("until keelhaul admin finish-upgrade, an EVM chain needs a gas limit of at most 500000000")
 	case s.Release() < genesis.Release6 && (terms.FeeSharePercent != 0 || terms.BroughtRoot != common.Hash{} || terms.BroughtDigest != common.Hash{}):
 		return nil, errors.New("no chain can bring a state, or have its own share of the fees, before keelhaul admin finish-upgrade")
+	case s.Release() < genesis.Release7 && terms.BroughtNumber != 0:
+		return nil, errors.New("no chain can keep its block numbers before keelhaul admin finish-upgrade")
 	case tx.Kind == record.AddChain:
 		c := terms.Chain()
 		c.Unfunded, c.GuardsVault = c.Unfunded || s.ConservesEther(), c.IsEVM() && s.Release() >= genesis.Release6

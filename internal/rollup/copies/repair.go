@@ -63,6 +63,7 @@ type Repairer struct {
 	fetch         Fetch
 	peers         []string // in the order in which to ask
 	maxBlockBytes int
+	brought       promise.BlockNumber // the chain's first block, which no store has
 	scrubber      disk.Scrubber
 
 	// The last pass that got its answers covered the blocks from first to last, when the Store had that many losses.
@@ -76,7 +77,7 @@ type Repairer struct {
 func NewRepairer(store *blockstore.Store, rules *genesis.Chain, fetch Fetch, peers []string) *Repairer {
 	const maxPositionBytes = 256 // what a position takes beside its transaction, if it has a log record to itself
 	maxBlockBytes := int(rules.PeakByteLimit()) + genesis.MaxPositions*maxPositionBytes
-	return &Repairer{store: store, fetch: fetch, peers: slices.Clone(peers), maxBlockBytes: maxBlockBytes, scrubber: store.NewScrubber()}
+	return &Repairer{store: store, fetch: fetch, peers: slices.Clone(peers), maxBlockBytes: maxBlockBytes, brought: rules.BroughtNumber, scrubber: store.NewScrubber()}
 }
 
 // SetPeers replaces the peers. If they are the same, it keeps the order in which they are asked.
@@ -127,7 +128,7 @@ type Hole struct {
 
 // Fill is like Repair, but skips nothing, and ends at the first hole that it cannot fill. What it adds is durable.
 func (r *Repairer) Fill(ctx context.Context, first promise.BlockNumber, last blockstore.ID) (*Hole, error) {
-	wanted, hole := span{last, max(first, 1)}, new(Hole)
+	wanted, hole := span{last, max(first, r.brought+1)}, new(Hole)
 	var deniers []string // the peers that lack the hole's block
 	for asked := 0; r.skipPresent(&wanted); asked++ {
 		if hole.ID != wanted.Last {

@@ -97,6 +97,14 @@ func open(dir, logName string, maxBytes int64, options disk.Options) (*Index, er
 	return x, nil
 }
 
+// StartAfter says that the chain has no block up to that one in this network, so no node can know their transactions.
+func (x *Index) StartAfter(block promise.BlockNumber) error {
+	if x.view.Load().horizon > block {
+		return nil
+	}
+	return x.giveUpBefore(block + 1)
+}
+
 // Close closes the files.
 func (x *Index) Close() error { return x.log.Close() }
 

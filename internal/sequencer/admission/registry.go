@@ -35,7 +35,7 @@ func (b *Book) adopt(g *genesis.Genesis) {
 				recipientGas: new(recipientGas),
 			})
 			if g.Chains[i].HasBroughtState() { // Only the chain's nodes have its accounts.
-				b.chains[i].importAfter(0)
+				b.chains[i].importAfter(g.Chains[i].BroughtNumber)
 			}
 			b.indexes.add(g.Chains[i].ChainID, i)
 		}
