@@ -1,12 +1,14 @@
 package damage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/record"
@@ -16,7 +18,7 @@ import (
 )
 
 // Pebble's manifest lists its tables, and its logs have the writes that are in no table yet. Pebble takes a bad record of the manifest
-// for its end, deletes the tables that later records have added, and replays whichever logs it finds. The database then has its
+// for its end, deletes the tables that later records have added, and replays whichever logs it finds, even if one is lost. The database then has its
 // newest writes, and older values in place of some earlier ones. No read can tell.
 
 // CheckForHoles returns an error that wraps ErrCorrupt if Pebble would open a database without some of its earlier writes. Call it
@@ -40,14 +42,19 @@ func CheckForHoles(dir string) error {
 	if _, hasLog := logs.Get(m.firstLog); m.endsBadly && !hasLog {
 		return fmt.Errorf("%w: %s has a bad record", ErrCorrupt, name)
 	}
-	next := m.lastWrite + 1
+	var next uint64 // the number of the write after the last one so far, or 0
 	for _, log := range logs {
 		if log.Num < m.firstLog {
 			continue
 		}
-		if next, err = followWrites(log, next); err != nil {
-			return err
+		first, end := readWrites(log)
+		switch {
+		case first == 0:
+			continue
+		case next > 0 && first > next, next == 0 && log.Num > m.firstLog && !m.mayEndWith(first-1):
+			return fmt.Errorf("%w: the writes before those of the log %s are lost", ErrCorrupt, log.Num)
 		}
+		next = end
 	}
 	return nil
 }
@@ -55,14 +62,24 @@ func CheckForHoles(dir string) error {
 // A manifest is what Pebble would learn from that file.
 type manifest struct {
 	firstLog wal.NumWAL // the first that it replays
-	// lastWrite is the number of the last write before the last record. No table has a later one.
-	lastWrite uint64
-	endsBadly bool
+	// lastWrites has the number of the last write before each record, from the one that has set firstLog on.
+	lastWrites []uint64
+	// isInherited is set if firstLog comes from an earlier manifest, whose records are gone.
+	isInherited bool
+	endsBadly   bool
 }
 
-func readManifest(path string) (manifest, error) {
+// mayEndWith reports whether the tables can end with a write, although the first log is missing or empty. That is so after a start,
+// which skips a number for its logs, and numbers its writes on from the last record.
+func (m *manifest) mayEndWith(write uint64) bool {
 	const beforeFirstWrite = 9 // Pebble reserves the numbers up to this.
-	m := manifest{lastWrite: beforeFirstWrite}
+	if len(m.lastWrites) == 0 {
+		return write == beforeFirstWrite
+	}
+	return slices.Contains(m.lastWrites, write) || m.isInherited && write < m.lastWrites[0]
+}
+
+func readManifest(path string) (m manifest, err error) {
 	file, err := vfs.Default.Open(path)
 	if err != nil {
 		return m, err
@@ -85,6 +102,7 @@ func readManifest(path string) (manifest, error) {
 // apply reads the first fields of a record, each of which is a tag and a number. Pebble does not export its decoder.
 func (m *manifest) apply(edit []byte) {
 	const comparerTag, firstLogTag, nextFileTag, lastWriteTag = 1, 2, 3, 4
+	isFirst := false // Only a manifest's first record names the comparer.
 	for len(edit) > 1 {
 		number, size := binary.Uvarint(edit[1:])
 		if size <= 0 {
@@ -93,11 +111,14 @@ func (m *manifest) apply(edit []byte) {
 		switch edit[0] {
 		case comparerTag: // The number is the length of a name.
 			size += int(min(number, uint64(len(edit)-1-size)))
+			isFirst = true
 		case firstLogTag:
-			m.firstLog = wal.NumWAL(number)
+			m.firstLog, m.lastWrites, m.isInherited = wal.NumWAL(number), nil, isFirst
 		case nextFileTag:
 		case lastWriteTag:
-			m.lastWrite = max(m.lastWrite, number)
+			if number > 0 {
+				m.lastWrites = append(m.lastWrites, number)
+			}
 		default:
 			return
 		}
@@ -105,8 +126,8 @@ func (m *manifest) apply(edit []byte) {
 	}
 }
 
-// followWrites returns the number of the write after a log's last. It fails if the log begins later than at next.
-func followWrites(log wal.LogicalLog, next uint64) (uint64, error) {
+// readWrites returns the number of a log's first write, and that of the one after its last. Both are 0 if it is empty.
+func readWrites(log wal.LogicalLog) (first, end uint64) {
 	batches := log.OpenForRead()
 	defer batches.Close()
 	for {
@@ -115,13 +136,10 @@ func followWrites(log wal.LogicalLog, next uint64) (uint64, error) {
 		if err == nil {
 			_, err = io.ReadFull(batch, start)
 		}
-		if err != nil { // Pebble stops here too, and fails unless this is the last log.
-			return next, nil
+		if err != nil { // Pebble stops here too.
+			return first, end
 		}
 		header, _ := batchrepr.ReadHeader(start) // It is long enough.
-		if first := uint64(header.SeqNum); first > next {
-			return next, fmt.Errorf("%w: the writes from %d to %d are in no table and no log", ErrCorrupt, next, first-1)
-		}
-		next = max(next, uint64(header.SeqNum)+uint64(header.Count))
+		first, end = cmp.Or(first, uint64(header.SeqNum)), uint64(header.SeqNum)+uint64(header.Count)
 	}
 }

@@ -114,3 +114,40 @@ func TestNoPowerCutOrRestartIsTakenForAHole(t *testing.T) {
 		}
 	}
 }
+
+// Guarantees: G24.
+func TestNoLostLogLeavesAHoleUnnoticed(t *testing.T) {
+	for name, isCompacted := range map[string]bool{"while the manifest is older": false, "after a compaction": true} {
+		t.Run(name, func(t *testing.T) {
+			sound := filepath.Join(t.TempDir(), "sound")
+			db := must(pebble.Open(sound, &pebble.Options{MemTableSize: 64 << 20, FormatMajorVersion: pebble.FormatMinSupported}))
+			err := errors.Join(db.Set(keyOf(0), nil, pebble.Sync), db.Flush())
+			for write := 1; write < 60; write++ { // The first tables in memory are small, and each has a log.
+				err = errors.Join(err, db.Set(keyOf(write), make([]byte, 64<<10), pebble.NoSync))
+			}
+			if isCompacted {
+				err = errors.Join(err, db.Compact(t.Context(), keyOf(0), append(keyOf(0), 0), false))
+			}
+			if err := errors.Join(err, db.Close(), CheckForHoles(sound)); err != nil {
+				t.Fatal(err)
+			}
+			holes := 0
+			for _, log := range must(filepath.Glob(filepath.Join(sound, "*.log"))) {
+				for how, lose := range map[string]func(string) error{"deleted": os.Remove, "emptied": func(path string) error { return os.Truncate(path, 0) }} {
+					dir := t.TempDir()
+					if err := errors.Join(os.CopyFS(dir, os.DirFS(sound)), lose(filepath.Join(dir, filepath.Base(log)))); err != nil {
+						t.Fatal(err)
+					}
+					if err := CheckForHoles(dir); hasHole(dir) {
+						if holes++; !errors.Is(err, ErrCorrupt) {
+							t.Errorf("with %s %s, the database has a hole, and the check ends with %v", filepath.Base(log), how, err)
+						}
+					}
+				}
+			}
+			if holes < 4 {
+				t.Errorf("only %d losses have left a hole", holes)
+			}
+		})
+	}
+}

@@ -6,9 +6,11 @@
   compaction were put back, as if that had not ended. `eth_call` then said 1, a block was sealed with a log of that, and `status` named no problem.
 - **Cause:** Pebble takes a bad record for the file's end, deletes the later tables, and replays the logs that it finds. So the newest writes stand on a hole. Once a compaction has deleted its
   inputs, Pebble refuses to open, which is why the first try showed nothing.
-- **Fix:** Before Pebble opens a database, the engine checks that the first log begins no later than the manifest ends, and that each log continues the one before. A bad record is damage
-  unless the manifest's first log is still there, as it is after a torn write. `leave` checks the same.
+  An independent check then showed it with no other change to the files, on a database of over 64 MB, and also with an emptied or deleted log.
+- **Fix:** Before Pebble opens a database, the engine checks that each log continues the one before, and that the first is the one that the manifest names, or begins exactly where a record of
+  that ends. A bad record is damage unless the manifest's first log is still there, as it is after a torn write. `leave` checks the same.
+- **Wrong at first:** The logs were compared with the manifest's last record. A compaction's record is later than the tables, and so hid the loss of any log before it.
 - **Weighed:** A seal could check each value that it only reads against the tries. That slows every block, and leaves `eth_call` wrong.
-- **Cost:** A start reads the logs twice. A record that a power cut tears between a start and the first flush costs a rebuild. A manifest that is cut exactly between two records passes, if
-  the last one left was written after all the lost writes.
-- **Test:** `TestNoDamageToTheManifestLeavesAHoleUnnoticed`, `TestNoPowerCutOrRestartIsTakenForAHole`
+- **Cost:** A start reads the logs twice. A record that a power cut tears between a start and the first flush costs a rebuild. The loss of the first log passes if a record was written exactly between
+  its last write and the next log's first, or if the manifest has no flush since a start that had nothing to replay, and its first compaction ended after that log.
+- **Test:** `TestNoDamageToTheManifestLeavesAHoleUnnoticed`, `TestNoLostLogLeavesAHoleUnnoticed`, `TestNoPowerCutOrRestartIsTakenForAHole`
