@@ -213,7 +213,7 @@ func (b *Book) applySettlementStatus(status *SettlementStatus) {
 	b.Escrow = *status.Escrow
 	b.Deposits = status.Deposits
 	b.limits = newBudgetLimits(b.genesis, &b.Escrow)
-	b.collateral.forgetBeneficiaries(&b.limits)
+	b.collateral.forgetBeneficiaries(&b.limits, b.ClockMs)
 	b.joinedBundles = slices.DeleteFunc(b.joinedBundles, func(p promise.Promise) bool { return b.isJudgedIn(status, &p) })
 	for i, c := range b.chains[:min(len(b.chains), len(status.Chains))] {
 		if c.Dropped {

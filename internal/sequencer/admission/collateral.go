@@ -13,9 +13,15 @@ import (
 type collateral struct {
 	reserved uint256.Int
 	// beneficiaries divides reserved by beneficiary. No beneficiary can reach its limit before all together do, so this
-	// large table is nil until then, and again once reserved is below half of that limit.
+	// large table is nil until then, and again once reserved has long been below half of that limit.
 	beneficiaries *flatmap.Map[common.Address, uint256.Int]
+	// neededAtMs is the book's ClockMs when the table was last filled, or reserved was last above half of the limit.
+	neededAtMs uint64
 }
+
+// keepBeneficiariesMs is how long the table outlasts its need. To fill it stops the book for 25 ms at full load, which a client
+// could otherwise cause every few seconds.
+const keepBeneficiariesMs = 10 * 60_000
 
 // checkCollateral refuses a promise whose penalty would exceed the escrow, or the limit for one beneficiary.
 func (b *Book) checkCollateral(p *promise.Promise) refusal.Reason {
@@ -58,14 +64,16 @@ func (b *Book) reservedByBeneficiary() *flatmap.Map[common.Address, uint256.Int]
 				}
 			}
 		}
-		b.collateral.beneficiaries = sums.beneficiaries
+		b.collateral.beneficiaries, b.collateral.neededAtMs = sums.beneficiaries, b.ClockMs
 	}
 	return b.collateral.beneficiaries
 }
 
 // forgetBeneficiaries drops the sums by beneficiary, if they are unlikely to be needed soon.
-func (c *collateral) forgetBeneficiaries(limits *budgetLimits) {
-	if c.reserved.Lt(new(uint256.Int).Rsh(&limits.beneficiary, 1)) {
+func (c *collateral) forgetBeneficiaries(limits *budgetLimits, clockMs uint64) {
+	if !c.reserved.Lt(new(uint256.Int).Rsh(&limits.beneficiary, 1)) {
+		c.neededAtMs = clockMs
+	} else if clockMs-c.neededAtMs >= keepBeneficiariesMs {
 		c.beneficiaries = nil
 	}
 }
