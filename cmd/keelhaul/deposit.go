@@ -76,12 +76,13 @@ func (c *depositCmd) Run(ctx context.Context) error {
 		if err := c.checkRepeat(deposits[*c.Nonce]); err != nil {
 			return err
 		}
+		c.AnyTag = c.AnyTag || (c.Tag == 0 && !deposits[*c.Nonce].Paid) // Whoever has announced it, this run is the one that pays.
 	} else if tx.Funding, err = c.signTransfer(ctx, s, tx.Purpose()); err != nil {
 		return c.unlessRepeated(err)
 	}
 	for nonce, d := range deposits {
 		if bytes.Equal(d.Tx, tx.Funding) {
-			return fmt.Errorf("this deposit is announced already, and not paid yet; repeat the command with --nonce %d", nonce)
+			return fmt.Errorf("this deposit is announced already, and not paid yet; repeat the command with --nonce %d --any-tag", nonce)
 		}
 	}
 	if err := c.record(ctx, s, tx); err != nil {
@@ -290,7 +291,7 @@ func (s *settlementClient) payDeposit(ctx context.Context, gateways []string, no
 			err = failure
 		}
 	}
-	return promisedError{errors.Join(err, fmt.Errorf("the deposit's transfer is not final yet; repeat this command with --nonce %d", nonce))}
+	return promisedError{errors.Join(err, fmt.Errorf("the deposit's transfer is not final yet; repeat this command with --nonce %d --any-tag", nonce))}
 }
 
 // sendTransfer sends a deposit's transfer as a wallet would, which renews its promise if that has broken. It reports whether a

@@ -33,6 +33,8 @@ type money struct {
 	pledgedAt  moment
 	// pledgedBy is a settlement block that has the surety.
 	pledgedBy uint64
+	// liveness has the settlement blocks from 1 on that keepLiveness has read.
+	liveness []liveness
 	// startedAt is when startPayouts began, by which time the latest release was in force.
 	startedAt moment
 	// sponsors have each been paid newcomerEther, and have passed that on to a user on the added chain.

@@ -58,10 +58,10 @@ type liveness struct {
 	heard uint64
 }
 
-// readLiveness returns the liveness of each settlement block, by its number.
+// readLiveness returns the liveness of each settlement block, by its number. It goes on after the blocks that keepLiveness has read.
 func (w *world) readLiveness() []liveness {
-	blocks, member := []liveness{{}}, w.of(config.Settlement)[0]
-	for number := hexutil.Uint64(1); uint64(number) <= w.readers.height; number++ {
+	blocks, member := append([]liveness{{}}, w.money.liveness...), w.of(config.Settlement)[0]
+	for number := hexutil.Uint64(len(blocks)); uint64(number) <= w.readers.height; number++ {
 		var block struct {
 			FirstSequence, StatementCount hexutil.Uint64
 			Items                         []struct{ Bytes hexutil.Bytes }
@@ -78,6 +78,14 @@ func (w *world) readLiveness() []liveness {
 		blocks = append(blocks, l)
 	}
 	return blocks
+}
+
+// keepLiveness reads the blocks that the judge of a surety will need, if a long story could prune them first. A world that prunes
+// keeps its record.
+func (w *world) keepLiveness() {
+	if w.prunes && w.money.guaranteed != nil && len(w.judge.violations) == 0 {
+		w.money.liveness = w.readLiveness()[1:]
+	}
 }
 
 // outageAt returns the last block that the sequencers had seen, if by a promise's verdict the record showed an outage of theirs

@@ -123,6 +123,7 @@ func (w *world) settle() bool {
 	for _, i := range w.incidents {
 		i.settled = min(i.settled, w.now())
 	}
+	w.keepLiveness()
 	return len(w.judge.violations) == 0
 }
 
