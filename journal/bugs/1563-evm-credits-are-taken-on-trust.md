@@ -19,8 +19,18 @@
   at the removal. [The journal](../withdrawals.md#the-cap) has the options.
   **No chain goes to another host without that cap.** One without a fee recipient needed no surety, wherever it ran. The record cannot tell who runs a host,
   so `add-chain` asks: on a host that has none of the operator's other roles, it needs a surety or `--own-host`.
-  To keep the surety for the victims was not built. A team can first collect it as penalties, so withdrawals would have to lock it, and
-  honest users' withdrawals would then take all cover off sale.
+  [A second attempt](../surety-for-the-victims.patch) keeps the surety for the victims: at a removal, it makes up what the balances lack. With a *lock*, what
+  the chain has given up is also off sale. The users owned 500 wei, the surety was 300, and the table has what they got.
+
+  | the team | today | without the lock | with it |
+  | --- | --- | --- | --- |
+  | forges 300 and withdraws them | 200 | 500 | 500 |
+  | then collects its surety as penalties | 200 | **200** | 500 |
+  | buys the penalties first, and withdraws before they are due | 200 | **200** | **200** |
+
+  So a team that knows the rule loses nothing by it. With the lock, honest withdrawals of 300 wei also left no cover on sale, so anybody could close a chain for a fee.
+  And the operator, who states the balances, could name itself for an honest team's surety. To halve both the cap and the cover would end the third row, and was not
+  tried. It would still leave the victims unknown: a team can take the ether out of their balances in the state from which a removal reads them.
 - **Cost:** A script that adds the operator's own chain on a new host needs the flag.
 - **Test:** `TestAChainWithoutASuretyJoinsOnlyOnAHostOfTheOperators`. `TestAnEVMBlockWithoutTransactionsCreditsNobody` is expected to fail. `TestAChainGivesUpNoMoreThanItsSuretyWithoutTheOperator`
   and `TestTheOperatorsCapReplacesWhatIsLeft` check the cap.
