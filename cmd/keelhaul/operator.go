@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/signer/core/apitypes"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/ops/operatorkey"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -60,8 +61,12 @@ func (s *settlementClient) sign(ctx context.Context, c *collateral, tx *record.O
 		accepted, errOfSuccessor := s.successor.SignOrder(ctx, tx.Acceptance(s.Genesis.Domain()))
 		tx.Accepted, err = accepted[:], errOfSuccessor
 	}
+	var inForce struct{ Release hexutil.Uint64 }
+	if tx.Kind == record.DepositSurety { // No other kind's order depends on the release.
+		err = s.call(ctx, &inForce, "keelhaul_getPayouts", key.Address)
+	}
 	if err == nil {
-		tx.Signature, err = key.SignOrder(ctx, tx.Order(s.Genesis.Domain()))
+		tx.Signature, err = key.SignOrder(ctx, tx.OrderUnder(s.Genesis.Domain(), genesis.Release(inForce.Release)))
 	}
 	if err == nil && tx.Kind == record.SetOperator { // The change must not outrun this note.
 		if err = s.successor.NotePlace(); err != nil {

@@ -3,6 +3,7 @@ package record
 import (
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -34,6 +35,16 @@ func (tx *OperatorTx) Order(d promise.Domain) *promise.OperatorOrder {
 	}
 }
 
+// OrderUnder is the Order that a command signs while a release is in force. A chain's team makes that of its surety, and the
+// operator signs what it reads. So from release 7 on, its text names the chain.
+func (tx *OperatorTx) OrderUnder(d promise.Domain, release genesis.Release) *promise.OperatorOrder {
+	order := tx.Order(d)
+	if release >= genesis.Release7 && tx.Kind == DepositSurety && tx.Chain != nil {
+		order.Action = "deposit to the surety of " + tx.Chain.Name
+	}
+	return order
+}
+
 // Acceptance returns what the new operator of a SetOperator signs, which proves that somebody has that key.
 func (tx *OperatorTx) Acceptance(d promise.Domain) *promise.OperatorOrder {
 	order := tx.Order(d)
@@ -41,10 +52,11 @@ func (tx *OperatorTx) Acceptance(d promise.Domain) *promise.OperatorOrder {
 	return order
 }
 
-// IsFrom reports whether an address has signed tx, in either form.
-func (tx *OperatorTx) IsFrom(d promise.Domain, operator common.Address) bool {
-	if tx.IsOrder() {
-		return tx.Order(d).IsSignedBy(d, tx.Signature[:], operator)
+// IsFrom reports whether an address has signed tx, in any form that counts under a release.
+func (tx *OperatorTx) IsFrom(d promise.Domain, release genesis.Release, operator common.Address) bool {
+	if !tx.IsOrder() {
+		return tx.KeyChange == 0 && tx.SignedBy(d.Salt, operator)
 	}
-	return tx.KeyChange == 0 && tx.SignedBy(d.Salt, operator)
+	isSigned := func(order *promise.OperatorOrder) bool { return order.IsSignedBy(d, tx.Signature[:], operator) }
+	return isSigned(tx.OrderUnder(d, release)) || (tx.Kind == DepositSurety && isSigned(tx.Order(d)))
 }

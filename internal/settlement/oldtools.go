@@ -17,6 +17,9 @@ func checkTool(g *genesis.Genesis, release genesis.Release, tx *record.OperatorT
 	if release >= genesis.Release6 && !tx.IsOrder() {
 		return errOldTool
 	}
+	if release >= genesis.Release7 && tx.Kind == record.DepositSurety && tx.IsFrom(g.Domain(), genesis.Release6, g.CurrentOperator()) {
+		return errOldTool // The operator has signed a text that does not name the chain.
+	}
 	if release < genesis.Release7 || tx.Kind != record.RemoveChain || tx.Chain == nil || g.HasFreeEther() {
 		return nil
 	}

@@ -19,6 +19,11 @@ func TestAMemberTurnsAwayTheOrdersOfOlderTools(t *testing.T) {
 		terms := &record.ChainTerms{Name: g.Chains[chain].Name}
 		return record.OperatorTx{Kind: record.RemoveChain, Chain: terms, Amount: *uint256.NewInt(bound), Signature: signature}
 	}
+	pledge := func(release genesis.Release) record.OperatorTx {
+		tx := record.OperatorTx{Kind: record.DepositSurety, Chain: &record.ChainTerms{Name: "quay"}}
+		tx.Signature = rulestest.SignOrder(g.Domain(), tx.OrderUnder(g.Domain(), release), rulestest.OperatorKey)
+		return tx
+	}
 	for name, c := range map[string]struct {
 		tx          record.OperatorTx
 		refusedFrom genesis.Release
@@ -29,6 +34,8 @@ func TestAMemberTurnsAwayTheOrdersOfOlderTools(t *testing.T) {
 		"release 6 removes a plain chain":   {removal(1, 0, order), 0},
 		"release 6 removes an EVM chain":    {removal(0, 0, order), genesis.Release7},
 		"this release removes an EVM chain": {removal(0, 1, order), 0},
+		"release 6 pledges a surety":        {pledge(genesis.Release6), genesis.Release7},
+		"this release pledges a surety":     {pledge(genesis.Release7), 0},
 	} {
 		for release := genesis.Release5; release <= genesis.LatestRelease; release++ {
 			if err := checkTool(g, release, &c.tx); (err != nil) != (c.refusedFrom != 0 && release >= c.refusedFrom) {

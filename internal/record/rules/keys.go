@@ -19,11 +19,11 @@ import (
 // that whoever has ordered a change learns that it is done.
 func (s *State) isAuthorized(tx *record.OperatorTx) bool {
 	g := s.genesis
-	if tx.IsFrom(s.domain, g.CurrentOperator()) {
+	if tx.IsFrom(s.domain, s.Release(), g.CurrentOperator()) {
 		return true
 	}
-	isFrom := func(c genesis.OperatorChange) bool { return tx.IsFrom(s.domain, c.Address) }
-	return tx.Nonce < s.Nonce() && len(g.Operators) > 0 && (tx.IsFrom(s.domain, g.Operator) || slices.ContainsFunc(g.Operators, isFrom))
+	isFrom := func(c genesis.OperatorChange) bool { return tx.IsFrom(s.domain, s.Release(), c.Address) }
+	return tx.Nonce < s.Nonce() && len(g.Operators) > 0 && (tx.IsFrom(s.domain, s.Release(), g.Operator) || slices.ContainsFunc(g.Operators, isFrom))
 }
 
 // KeyChanges returns the operator transactions that have changed the signers or the operator, in order.
@@ -89,7 +89,7 @@ func (s *State) operatedAtAPledge(key common.Address, chain string) bool {
 	for i := range s.OperatorTxs {
 		tx := &s.OperatorTxs[i]
 		for by := range issuer(len(s.predecessors()) + 1) {
-			if tx.Kind == record.DepositSurety && tx.Chain.Name == chain && tx.IsFrom(s.domainOf(by), key) {
+			if tx.Kind == record.DepositSurety && tx.Chain.Name == chain && tx.IsFrom(s.domainOf(by), s.Release(), key) {
 				return true
 			}
 		}

@@ -207,3 +207,31 @@ func TestAnInheritedSuretyOfAnOperatorThatARecoveryHasNamedGoesToTheNextOne(t *t
 		}
 	}
 }
+
+// Guarantees: G52.
+func TestTheOperatorSignsForTheSuretyOfOneNamedChain(t *testing.T) {
+	chains := rulestest.SmallGenesis().Chains
+	other, pledged := chains[0].Name, chains[1].Name
+	for _, c := range []struct {
+		release genesis.Release
+		shown   string
+		counts  bool
+	}{
+		{genesis.Release7, "deposit to the surety of " + pledged, true},
+		{genesis.Release7, "deposit to the surety of " + other, false},
+		{genesis.Release6, "deposit to the surety of " + pledged, false},
+		{genesis.Release6, "deposit to a surety", true},
+	} {
+		config := rulestest.SmallGenesis()
+		config.Release = c.release
+		g := rulestest.NewGame(t, config, t.TempDir())
+		tx := &record.OperatorTx{Kind: record.DepositSurety, Amount: *uint256.NewInt(5), Chain: &record.ChainTerms{Name: pledged}}
+		order := tx.Order(config.Domain())
+		order.Action = c.shown
+		tx.Signature = [65]byte(signOrder(g, order, rulestest.OperatorKey))
+		g.EndBlock(&record.Action{OperatorTx: tx})
+		if isPledged := g.Transit.Chains[1].Surety != nil; isPledged != c.counts {
+			t.Errorf("under release %d, a signature of %q pledges the surety: %t", c.release, c.shown, isPledged)
+		}
+	}
+}
