@@ -37,4 +37,5 @@ verdict the record shows the outage. Nothing is charged and given back.
 - 17 bytes in each block, and an answer to each of settlement's polls, while there is a surety.
 - A team that sees an outage can drop the legs of the last second that it did get. It must have kept promises open, and paid for them, until
   then. Any watcher can bet on that.
-- An override that is finished within 4 s of the sequencers' death lets chains seal before the record shows the outage.
+- An override within 4 s of the sequencers' death would let chains seal before the record shows the outage. But the command first waits 5 s for a leader,
+  so that needs settlement blocks of over about 1.2 s.

@@ -1,6 +1,6 @@
 // Package gateway serves Keelhaul's clients. A gateway holds the clients' connections, checks their transactions,
 // recovers the senders from the signatures, and forwards the requests to the leading sequencer. A gateway stores
-// nothing, so any number of gateways can run.
+// nothing on its disk, so any number of gateways can run.
 //
 // # Invariants
 //
@@ -55,5 +55,6 @@
 //   - trials.go runs the legs of a request with mustSucceed on their chains.
 //   - stall.go dates the requests that waited while the gateway stood still.
 //   - relay.go, network.go, subscribe.go and pages.go serve the methods that oracles or settlement members answer.
+//   - claims.go and package unrecorded claim the receipts that an override has lost.
 //   - metrics.go defines the Prometheus metrics.
 package gateway

@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/gateway/pipeline"
 	"github.com/keelhaul/keelhaul/internal/gateway/sequenced"
+	"github.com/keelhaul/keelhaul/internal/gateway/unrecorded"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -41,6 +42,8 @@ type gateway struct {
 	feed     *sequenced.Feed
 	wallets  *ethrpc.Endpoints
 	history  history
+	// unrecorded has the receipts whose statements the record may lack.
+	unrecorded *unrecorded.Keeper
 	// chainsCheck comes before each answer that there is no such chain.
 	chainsCheck *chainsCheck
 	// senderLimits limits the rate of new promises for each sender's account.
@@ -63,6 +66,7 @@ func newGateway(n *node.Node) *gateway {
 		senderLimits: ratelimit.NewSenders(n.Net.Tuning.Limits.SenderRate),
 		sockets:      jsonrpc.NewSockets(),
 		feed:         sequenced.New(n.Transport),
+		unrecorded:   unrecorded.New(),
 	}
 	g.wallets = ethrpc.NewEndpoints(n.Net, g)
 	g.history = g.newHistory()
@@ -86,6 +90,7 @@ func (g *gateway) Receive(now time.Time, from string, message any) {
 		g.slots.note(now, heartbeat.Slots, g.node.Net.Tuning.Cutoff)
 		g.feed.NoteNext(now, heartbeat.NextSequence)
 		g.pipeline.Hear(now, heartbeat)
+		g.unrecorded.Hear(heartbeat)
 	} else if isHeartbeat && heartbeat.HandsOver {
 		g.pipeline.NoteHandOver(now)
 	}
@@ -151,6 +156,7 @@ func (g *gateway) sendReplies(answered time.Time, group *replyGroup) {
 	reader, results := &group.reader, group.results
 	defer replyGroups.Put(group)
 	defer clear(results)
+	g.keepReceipts(results) // A request may be used again once it has ended.
 	reader.genesis, reader.batch = g.node.Net.Current(), nil
 	reader.needsUpgrade, reader.slots = false, nil
 	if heard := g.pipeline.Heard(); heard != nil {

@@ -30,6 +30,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	n.Mux.Handle("/chain/{chain}/early/{$}", early)
 	g.serveDownloads(n.Mux)
 	go g.wallets.Run(ctx)
+	go g.claimLostReceipts(ctx)
 	ports := nodecall.StartProbing(ctx, n.Net, n.Name, config.ChainRole, config.Settlement, config.Oracle)
 	n.Status = func() (bool, map[string]any) {
 		leader, epoch := g.Leader()

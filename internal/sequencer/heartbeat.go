@@ -80,9 +80,13 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		Log:             s.log.Era,
 		Held:            s.eras.Known().Held.Basis,
 		NextSequence:    s.publisher.NextSequence(),
+		Fence:           s.book.Fence(),
 		NeedsUpgrade:    s.book.NeedsUpgrade(),
 		HasRelease6:     s.hasRelease6(),
 		HasRelease7:     s.book.Rules() >= admission.Rules12,
+	}
+	if recorded := s.book.Recorded(); recorded < s.book.NextSequence() { // Otherwise an override has skipped this log's last promises.
+		heartbeat.Recorded = recorded
 	}
 	var oldestWaiting map[string]protocol.FrameID
 	if heartbeat.Leading {

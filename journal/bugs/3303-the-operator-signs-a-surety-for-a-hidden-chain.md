@@ -1,9 +1,6 @@
 # 3303. The operator signs a team's surety without seeing its chain
 
 - **State:** fixed
-- **Kind:** attack
-- **Known issue:** When a team pays its surety from its own host, the line that the operator signs has the chain only as a hash. So the team could pledge on another chain, and so cap that one's penalties and withdrawals (G52).
-- **No test:** It was found by reading, and has not been reproduced.
 - **Found by:** an independent check, while it wrote the guide
 - **How it showed:** The guide can only tell the operator to check `collateral show` afterwards.
 - **Cause:** An operator transaction's typed data has the chain's terms as a hash.

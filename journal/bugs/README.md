@@ -1094,7 +1094,7 @@ The command removes the last three from a bug that is no longer open.
 | 3300 | [A chain without ether leaves before it has credited its payouts](3300-an-empty-chain-leaves-before-its-payouts.md) | fixed |
 | 3301 | [A waiting withdrawal hides an undone refund](3301-a-withdrawal-hides-an-undone-refund.md) | fixed |
 | 3302 | [A team cannot leave from a copy without the operator's directory](3302-a-team-cannot-leave-from-a-copy.md) | fixed |
-| 3303 | [The operator signs a team's surety without seeing its chain](3303-the-operator-signs-a-surety-for-a-hidden-chain.md) | open |
+| 3303 | [The operator signs a team's surety without seeing its chain](3303-the-operator-signs-a-surety-for-a-hidden-chain.md) | fixed |
 | 3304 | [A look-up goes back to an older promise once the renewed leg has landed](3304-a-look-up-goes-back-to-an-older-promise.md) | fixed |
 | 3305 | [A chain that has rebuilt after a split calls two old blocks lost](3305-a-rebuilt-chain-calls-old-blocks-lost.md) | fixed |
 | 3340 | [A follower that is short of cores makes a failover take seconds](3340-a-starved-follower-makes-a-failover-slow.md) | open |
@@ -1312,6 +1312,9 @@ The command removes the last three from a bug that is no longer open.
 | 4670 | [A block is not mended if many sectors of one log record each survive on only one disk](4670-many-sectors-that-each-survive-once.md) | partly fixed |
 | 4700 | [A test of a pruned block raced the store's pruning](4700-a-test-of-pruning-raced-the-store.md) | fixed |
 | 4701 | [A leader that alone lost settlement closed the chains with a surety](4701-a-leader-cut-off-alone-closes-a-chain.md) | fixed |
+| 4702 | [A promise that an override has lost was paid only to a holder who claimed it](4702-a-wallet-cannot-claim-what-an-override-lost.md) | fixed |
+| 4703 | [A promise that no disk and no running gateway has is paid only on its holder's claim](4703-a-lost-promise-needs-a-holder.md) | open |
+| 4704 | [By default a successor pays without limit for the keys that were in use](4704-a-successor-trusts-the-keys-in-use.md) | open |
 | 4730 | [Nodes listen on every interface](4730-nodes-listen-on-every-interface.md) | fixed |
 | 4731 | [Public traffic is plain HTTP by default](4731-public-traffic-is-plain-by-default.md) | fixed |
 | 4732 | [Anyone who reaches a test network can kill its nodes](4732-anyone-can-kill-a-test-networks-nodes.md) | fixed |

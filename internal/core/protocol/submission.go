@@ -40,6 +40,10 @@ type Heartbeat struct {
 	RegistryVersion uint64 `pb:"45"`
 	// NextSequence is that of the sender's book, or 0 if the sender cannot serve a SequencedTransfer.
 	NextSequence promise.Sequence `pb:"115"`
+	// Fence is the first sequence number since the last override, and Recorded the last one of the sender's log that the record
+	// is known to have. Release 6 sends neither.
+	Fence    promise.Sequence `pb:"800"`
+	Recorded promise.Sequence `pb:"801"`
 	// NeedsUpgrade says that the sender's book admits nothing, because its rules are older than those of release 5.
 	NeedsUpgrade bool `pb:"330"`
 	// HasRelease6 says that the sender's book takes the requests that Request.NeedsRelease6 describes.

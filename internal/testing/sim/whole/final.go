@@ -96,12 +96,15 @@ func (w *world) readPromises(final *outcome) {
 			byHash[p.Hash()], final.promises = p, append(final.promises, p)
 		}
 	}
-	for _, published := range w.publishedPromises(oracle) {
+	requestOf := func(p *promise.Promise) *request {
 		var hashes []common.Hash
-		for _, leg := range published.Legs {
+		for _, leg := range p.Legs {
 			hashes = append(hashes, leg.TxHash)
 		}
-		r := requests[promise.RequestID(hashes, common.Hash{})]
+		return requests[promise.RequestID(hashes, common.Hash{})]
+	}
+	for _, published := range w.publishedPromises(oracle) {
+		r := requestOf(published)
 		if r == nil {
 			w.judge.violate(onlyAsPromised, "promise %d is for a request that nobody sent", published.Sequence)
 			continue
@@ -114,7 +117,21 @@ func (w *world) readPromises(final *outcome) {
 		if p := byHash[published.Hash()]; p != nil {
 			p.isPublished = true
 		} else {
-			final.promises = append(final.promises, &judgedPromise{Promise: published, request: r, isPublished: true})
+			p = &judgedPromise{Promise: published, request: r, isPublished: true}
+			byHash[p.Hash()], final.promises = p, append(final.promises, p)
+		}
+	}
+	if w.users.wasOverriddenSince(0) {
+		for _, claimed := range w.claimedPromises() {
+			if r := requestOf(claimed); r != nil && byHash[claimed.Hash()] == nil {
+				if !r.mayBeAdmitted() {
+					w.judge.violate(onlyAsPromised, "the claimed promise %d is for a request that got only %v", claimed.Sequence, r.failures)
+				}
+				w.users.notePromise(r, claimed, "a claim")
+				w.judge.counts["promises that only a gateway could claim"]++
+				p := &judgedPromise{Promise: claimed, request: r}
+				byHash[p.Hash()], final.promises = p, append(final.promises, p)
+			}
 		}
 	}
 	slices.SortStableFunc(final.promises, func(a, b *judgedPromise) int { return cmp.Compare(a.Sequence, b.Sequence) })
@@ -151,6 +168,9 @@ func (w *world) readVerdicts(final *outcome) {
 		w.judge.counts["claims"]++
 		go func() {
 			w.insist(rightVerdict, member, fmt.Sprintf("a claim of promise %d", p.Sequence), func() error {
+				if p.held.Receipt == nil { // Its gateway has claimed it.
+					return nil
+				}
 				err := call(member.URL(), nil, "keelhaul_claim", p.held.Receipt)
 				if refusalIn(err).Reason == "pruned" && p.isInherited && w.mayHaveLostBlockOf(p) {
 					w.judge.expect(noCopyIsLeft, rightVerdict, "promise %d cannot be claimed: %v", p.Sequence, err)
