@@ -49,7 +49,7 @@ type nodeCmd struct {
 	Data   string `required:"" type:"path" placeholder:"DIR" help:"The directory in which the node keeps its state. It is created if it is missing."`
 	Engine string `and:"engine" placeholder:"URL" help:"For an EVM chain, the Engine API of its engine, which keelhaul engine runs on the same host."`
 	JWT    string `and:"engine" type:"path" placeholder:"FILE" help:"For an EVM chain, the file jwt.hex in the directory of its engine."`
-	Listen string `env:"KEELHAUL_LISTEN" placeholder:"HOST" help:"Listen on this address of the machine, or with 0.0.0.0 on all, in place of the node's host in network.toml, as behind NAT. A loopback host stays."`
+	Listen string `env:"KEELHAUL_LISTEN" placeholder:"HOST" help:"Listen also on this address of the machine, or with 0.0.0.0 on all, as behind NAT. A node whose host in network.toml is a loopback one does not."`
 	anchorsFlag
 	archiveFlag
 	Waive []string `placeholder:"NODE" help:"For a settlement member: hold the first election after this start without these nodes. If a member's disk was rolled back, this can fork the record. It counts again only after a start without it."`

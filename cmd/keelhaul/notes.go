@@ -75,10 +75,7 @@ func noteOrder(network *config.Network, tx *record.OperatorTx, isInDoubt bool) (
 	isNoted := false
 	note(network, func(n *config.Notes) {
 		last = n.Orders[key]
-		isOwn := last.Genesis == order.Genesis
-		isOutdated := isOwn && (last.Nonce > order.Nonce || (last.Nonce == order.Nonce && isInDoubt && !last.IsInDoubt)) // by --nonce
-		mayStillHold := isInDoubt && isOwn && last.Amount != nil && last.Amount.Lt(order.Amount)
-		if isNoted = !isOutdated && !mayStillHold; isNoted {
+		if isNoted = order.Replaces(last); isNoted {
 			n.SetOrder(key, order)
 		}
 	})

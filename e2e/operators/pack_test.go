@@ -29,12 +29,12 @@ func TestAHostGetsItsOwnKeysAndUnitsAndNoOthers(t *testing.T) {
 	var units, keys []string
 	for _, name := range []string{"ferrow", "gateway-1", "quay", "sequencer-1", "settlement-1"} {
 		units = append(units, "keelhaul@"+name+".service")
-		keys = append(keys, name+".crt", name+".key")
+		keys = append(keys, name+".crt", name+".key", name+".https.crt", name+".https.key")
 	}
 	keys = append(keys, "sequencer-1.signer")
 	slices.Sort(keys)
 	for dir, want := range map[string][]string{
-		"etc/keelhaul":      {"ca.crt", "genesis.json", "keys", "network.toml", "shipped"},
+		"etc/keelhaul":      {"ca.crt", "gateways.crt", "genesis.json", "keys", "network.toml", "shipped"},
 		"etc/keelhaul/keys": keys,
 		"etc/systemd/system/keelhaul.target.wants": units,
 		"usr/local/bin": {"keelhaul"},

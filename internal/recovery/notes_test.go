@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -185,6 +186,32 @@ func TestASuccessorKeepsAPauseThatOnlyABackupOrAnotherDirectoryKnows(t *testing.
 		w.must(writeFile(w.fs, w.path("other", config.NotesFile), text))
 		if paused := w.plan(consent).next.Genesis.Succession.Paused; len(paused) != 1 {
 			t.Errorf("with %s, the successor pauses %v", name, paused)
+		}
+	}
+}
+
+func TestASuccessorTakesOrdersOnlyFromACopyThatHasTheOperatorsKey(t *testing.T) {
+	newOperator := common.Address{0x0e}
+	for key, counts := range map[string]bool{"the operator's": true, "a stranger's": false} {
+		w := newWorld(t, members...)
+		w.putRecord(height, "oracle")
+		w.putFerrow(height)
+		w.putNotes(config.Notes{Pauses: map[string]config.PauseNote{"ferrow": {Paused: true, TimeMs: w.Config.TimeMs + 1000}}})
+		resumed, err := json.Marshal(config.Notes{Pauses: map[string]config.PauseNote{"ferrow": {TimeMs: w.Config.TimeMs + 5000}}})
+		w.must(err)
+		orders := config.Notes{Orders: map[string]config.OrderNote{config.OperatorOrder: {Genesis: w.network().Genesis.Hash(), Address: newOperator}}}
+		w.must(writeFile(w.fs, w.path(configDir, keysDir, "operator.key"), []byte("the operator's")))
+		for name, content := range map[string][]byte{
+			config.GenesisFile: w.read(configDir, config.GenesisFile), config.TopologyFile: w.read(configDir, config.TopologyFile),
+			config.NotesFile: resumed, config.OrdersFile: orders.OrdersText(), "keys/operator.key": []byte(key),
+		} {
+			w.must(writeFile(w.fs, w.path("other", name), content))
+		}
+		plan := w.plan(consent)
+		next := plan.next.Genesis
+		if (next.CurrentOperator() == newOperator) != counts || (len(next.Succession.Paused) == 0) != counts ||
+			strings.Contains(plan.String(), "orders do not count") == counts {
+			t.Errorf("with %s key, the successor pauses %v, and the plan is:\n%s", key, next.Succession.Paused, plan)
 		}
 	}
 }

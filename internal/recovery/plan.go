@@ -434,6 +434,7 @@ func (p *Plan) String() string {
 	}
 	list("Nothing of this network was found in:", p.record.fruitless)
 	list("Left out, since they belong to another network, which may be a successor of this one:", p.record.foreign)
+	list("Their orders do not count, since they lack this configuration's keys/operator.key and operator.authority.key:", p.record.strangers)
 	list("The genesis cannot stay, unless you find more disks, backups, archives or anchors:", p.Obstacles)
 	list("What will be lost:", p.Losses)
 	if len(p.Losses) == 0 {

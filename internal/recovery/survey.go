@@ -94,6 +94,7 @@ type Survey struct {
 	visited   map[string]bool // by realPath
 	fruitless []string        // those of Dirs in which nothing was found
 	foreign   []string        // the directories of other networks
+	strangers []string        // the configurations whose orders do not count, since they have none of the operator's keys
 	findings  [][2]string     // a path, and what is there
 }
 
@@ -123,7 +124,7 @@ func Inspect(sources Sources) (*Survey, error) {
 		imports:  map[string]string{},
 	}
 	s.listImports(sources.Network.Dir)
-	if err := s.adoptNotes(sources.Network.Dir); err != nil {
+	if err := s.adoptSeen(sources.Network); err != nil {
 		return nil, err
 	}
 	for _, dir := range sources.Without {
@@ -206,8 +207,8 @@ func (s *Survey) search(dir string, depth int) error {
 		return errors.Join(s.openDataDir(dir, owner), s.searchWithin(dir, owner.Role, depth))
 	}
 	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == config.TopologyFile }) {
-		if s.listImports(dir); s.hasOwnGenesis(dir) {
-			s.adoptOthersNotes(dir)
+		if s.listImports(dir); s.hasSameFile(dir, config.GenesisFile) {
+			s.adoptNotes(dir)
 		}
 	}
 	if isEngine, err := s.listEngine(dir); isEngine || err != nil {
@@ -283,7 +284,7 @@ func (s *Survey) openDataDir(dir string, owner manifest.Manifest) error {
 		return errors.Join(err, s.openRecord(dir, owner))
 	case backupRole:
 		s.listImports(dir)
-		s.adoptOthersNotes(dir)
+		s.adoptNotes(dir)
 		return errors.Join(s.openRecord(dir, owner), s.listCopies(dir, 0))
 	case config.Settlement:
 		return errors.Join(s.openRecord(dir, owner), s.readLog(dir, owner), s.readPages(dir), s.listCopies(dir, 0))

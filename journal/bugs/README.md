@@ -1331,6 +1331,9 @@ The command removes the last three from a bug that is no longer open.
 | 4743 | [A recovery takes one member's word for a checkpoint, and for how far the record went](4743-a-recovery-trusts-one-members-disk.md) | partly fixed |
 | 4744 | [A successor forgets an order whose command was killed while it waited](4744-a-killed-commands-order-is-not-noted.md) | fixed |
 | 4745 | [The simulation's judge of a surety reads blocks that its world has pruned](4745-the-suretys-judge-reads-pruned-blocks.md) | fixed |
+| 4746 | [A host name with a link-local address keeps its nodes down](4746-a-link-local-address-keeps-a-node-down.md) | fixed |
+| 4747 | [`--listen` cuts a host's nodes from each other](4747-listen-cuts-a-hosts-nodes-from-each-other.md) | fixed |
+| 4748 | [A successor ignores the orders that another copy of the operator's directory has noted](4748-orders-of-another-copy-are-ignored.md) | fixed |
 | 4770 | [Over plain HTTP, anyone on the way can forge a receipt that the clients accept](4770-anyone-on-the-way-can-forge-a-receipt.md) | fixed |
 | 4771 | [While its chain is silent, the plain look-up calls a leg `open` that may have landed](4771-a-landed-leg-is-called-open.md) | fixed |
 | 4772 | [Through viem's transport, a refused API key ends an unknown outcome in `malformed`](4772-viems-transport-hides-a-refused-key.md) | fixed |

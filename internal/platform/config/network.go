@@ -30,7 +30,7 @@ type Network struct {
 	Topology
 	// GatewayQuery is the query, such as an API key, with which an outsider calls AnyGateway.
 	GatewayQuery url.Values
-	// ListenHost, if it is set, is where this process listens in place of its node's host, unless that is a loopback one.
+	// ListenHost, if it is set, is where this process listens beside its node's host, unless that is a loopback one.
 	ListenHost string
 
 	// reloader is nil unless the Network came from Load.

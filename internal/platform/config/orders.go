@@ -29,6 +29,16 @@ func (notes *Notes) NoteOperator(order OrderNote) {
 	notes.Operator, notes.Orders[OperatorOrder] = order.Address, order
 }
 
+// Replaces reports whether a note takes the place of another of its kind. One in doubt replaces neither its own confirmation, nor a
+// lower cap, which may still hold.
+func (o OrderNote) Replaces(last OrderNote) bool {
+	if last.Genesis != o.Genesis {
+		return true
+	}
+	mayStillHold := last.Amount != nil && o.Amount != nil && last.Amount.Lt(o.Amount)
+	return o.Nonce >= last.Nonce && !(o.IsInDoubt && (mayStillHold || (o.Nonce == last.Nonce && !last.IsInDoubt)))
+}
+
 // SetOrder replaces the note of one kind of order. The zero note removes it.
 func (notes *Notes) SetOrder(key string, order OrderNote) {
 	if notes.Orders[key] = order; key == OperatorOrder {

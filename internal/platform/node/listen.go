@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,68 +18,80 @@ import (
 // resolveTimeout bounds the wait for the addresses of the node's own host name.
 const resolveTimeout = 5 * time.Second
 
-// errNotOwn is wrapped by the error about a host that is not this machine, as far as the machine can tell.
-var errNotOwn = errors.New("this machine has no such address")
-
-// listen binds one of the node's addresses, and no other address of the machine.
+// listen binds one of the node's addresses, and the one of --listen, and no other address of the machine.
 func (n *Node) listen(address string) (net.Listener, error) {
 	host, port, _ := net.SplitHostPort(address)
-	switch {
-	case host == "" || config.IsLoopback(host):
+	extra := n.Net.ListenHost
+	if host == "" || config.IsLoopback(host) {
 		return bind(host, port)
-	case n.Net.ListenHost != "":
-		return bind(n.Net.ListenHost, port)
+	} else if net.ParseIP(extra).IsUnspecified() {
+		return bind(extra, port)
 	}
-	listener, err := bindHost(host, port)
-	switch {
-	case !errors.Is(err, errNotOwn):
+	addresses, unknown := resolve(host)
+	if extra != "" {
+		named, err := resolve(extra)
+		if err != nil {
+			return nil, fmt.Errorf("--listen: %w", err)
+		}
+		addresses = append(addresses, named...)
+	}
+	listener, err := bindOwn(addresses, port, config.IsLoopback(extra))
+	if listener != nil || err != nil {
 		return listener, err
-	case n.Net.MayHaveOlderHosts():
-		n.Logger.Warn("listening on every interface; name one with --listen or KEELHAUL_LISTEN", "port", port, "reason", err)
+	}
+	err = cmp.Or(unknown, fmt.Errorf("this machine has none of the addresses %v beyond loopback", addresses))
+	if n.Net.MayHaveOlderHosts() && extra == "" {
+		n.Logger.Warn("listening on every interface; name one with --listen or KEELHAUL_LISTEN", "host", host, "port", port, "reason", err)
 		return bind("", port)
 	}
-	return nil, fmt.Errorf("%w; correct %s, or if that address leads here, as behind NAT, name one to listen on with --listen or "+
-		"KEELHAUL_LISTEN", err, config.TopologyFile)
+	return nil, fmt.Errorf("listen on %s: %w; correct %s, or if that host leads here, as behind NAT, name an address of this machine with "+
+		"--listen or KEELHAUL_LISTEN", host, err, config.TopologyFile)
 }
 
-// bindHost binds all addresses of a host that this machine has. Loopback ones do not count: many systems resolve their own
-// name to one, where no other machine could reach the node.
-func bindHost(host, port string) (net.Listener, error) {
-	addresses, err := resolve(host)
-	if err != nil {
-		return nil, fmt.Errorf("listen on %s: %w (%v)", host, errNotOwn, err)
-	}
+// bindOwn binds those of the addresses that this machine has, and returns nil if there is none. Many systems resolve their own name
+// to a loopback address. Their nodes dial each other there, but no other machine can, so unless mayBeLocal is set that is not enough.
+// Nor is a link-local one.
+func bindOwn(addresses []netip.Addr, port string, mayBeLocal bool) (net.Listener, error) {
 	var listeners []net.Listener
-	for _, address := range slices.DeleteFunc(slices.Clone(addresses), netip.Addr.IsLoopback) {
+	isReachable := false
+	for i, address := range addresses {
+		if slices.Contains(addresses[:i], address) {
+			continue
+		}
 		switch listener, err := bind(address.String(), port); {
 		case err == nil:
-			listeners = append(listeners, listener)
-		case !errors.Is(err, syscall.EADDRNOTAVAIL) && !errors.Is(err, syscall.EAFNOSUPPORT):
+			isLocal := address.IsLoopback() || (address.IsLinkLocalUnicast() && len(addresses) > 1)
+			listeners, isReachable = append(listeners, listener), isReachable || mayBeLocal || !isLocal
+		case !slices.ContainsFunc(notOwn, func(cause error) bool { return errors.Is(err, cause) }):
 			return nil, errors.Join(err, closeAll(listeners))
 		}
 	}
-	switch len(listeners) {
-	case 0:
-		return nil, fmt.Errorf("listen on %s, which is %v here: %w beyond loopback", host, addresses, errNotOwn)
-	case 1:
+	switch {
+	case !isReachable:
+		return nil, closeAll(listeners)
+	case len(listeners) == 1:
 		return listeners[0], nil
 	}
 	return joinListeners(listeners), nil
 }
 
-// resolve returns each address of a host once.
-func resolve(host string) ([]netip.Addr, error) {
+// notOwn has the errors of binding an address that the machine lacks, of a family that it lacks, or on an unknown link.
+var notOwn = []error{syscall.EADDRNOTAVAIL, syscall.EAFNOSUPPORT, syscall.EINVAL, syscall.ENODEV}
+
+// resolve returns the addresses of a host, with their zones.
+func resolve(host string) (addresses []netip.Addr, err error) {
 	if address, err := netip.ParseAddr(host); err == nil {
 		return []netip.Addr{address}, nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
 	defer cancel()
-	addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	for i := range addresses {
-		addresses[i] = addresses[i].Unmap()
+	found, err := net.DefaultResolver.LookupIPAddr(ctx, host)
+	for _, a := range found {
+		if address, isValid := netip.AddrFromSlice(a.IP); isValid {
+			addresses = append(addresses, address.Unmap().WithZone(a.Zone))
+		}
 	}
-	slices.SortFunc(addresses, netip.Addr.Compare)
-	return slices.Compact(addresses), err
+	return addresses, err
 }
 
 func bind(host, port string) (net.Listener, error) {

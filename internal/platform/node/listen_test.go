@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -105,5 +106,21 @@ func TestAFaultNeedsTheNetworksKey(t *testing.T) {
 		if n.injectFault(answer, httptest.NewRequest("POST", "/fault"+query, strings.NewReader("?"))); answer.Code != want {
 			t.Errorf("/fault%s gets %d", query, answer.Code)
 		}
+	}
+}
+
+func TestOfANamesAddressesANodeBindsAllThatItCanAndNeedsOneBeyondLoopback(t *testing.T) {
+	// The first stands for the machine's own name in /etc/hosts, and the second for one on a link that is not named.
+	local := []netip.Addr{netip.MustParseAddr("127.0.1.1"), netip.MustParseAddr("fe80::1")}
+	if listener, err := bindOwn(local, "0", false); listener != nil || err != nil {
+		t.Errorf("a node that no other machine can reach listens: %v", err)
+	}
+	listener, err := bindOwn(append(local, netip.MustParseAddr("127.0.0.2")), "0", true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	if joint, isJoint := listener.(*jointListener); !isJoint || len(joint.parts) != 2 {
+		t.Errorf("the node listens only on %s", listener.Addr())
 	}
 }
