@@ -27,3 +27,12 @@ Steps of up to 6 s are followed as before, so that clocks which are a few second
 
 If the clocks of a chain, of most sequencers and of settlement's leader all go ahead, as on a network of one machine, no node can tell that from a suspension. The chain seals ahead,
 and after the correction it is closed until that time comes. No promise breaks, since the sequencers know its gap, or get no window.
+
+## Every role
+
+The simulation now steps the clocks of each role in turn: its leader's, one node's or all, by ten minutes, an hour or a year, for 1 to 12 s. Of the first 32 seeds one failed, for
+[settlement's clock](bugs/4812-settlements-clock-dates-a-payout-a-year-ahead.md). Gateways, oracles, sequencers and chains with standbys showed nothing. That has not run on separate machines.
+
+We also suspected that a chain and its standby, which choose their gaps alone, could choose different ones and harm each other. A trial stopped the network for over 1,500 slots, started one
+node, cut it off within 8 s, and started the other a minute later. In 12 seeds no promise was misjudged, and service came back each time, in some after a node had rebuilt. One seed ended with
+the judge unable to read its first promises, which the oracle had pruned by then. That script takes a minute for each seed, and was not kept.

@@ -17,3 +17,4 @@
   `TestTwinsSealTheSameBlocksUnderAFarOffClockAtSettlement` is expected to fail.
 - **What remains:** A chain's two nodes can credit a payout in different blocks if the clock of settlement's leader is seconds behind, or
   on an EVM chain after settlement was down for over 30 s. One then rebuilds, having shown nothing (G28).
+- **Narrowed:** A clock that is over a minute behind no longer dates the record while most sequencers are heard ([4812](4812-settlements-clock-dates-a-payout-a-year-ahead.md)).

@@ -11,3 +11,6 @@
   leader of release 5 obeys too. The limit is not `lag_limit`, because a disk that is merely slow breaks nothing, and should cost no refusal (G58).
   Our first limit was 1 s, with which 185 legs missed. But on a busy disk a log paces its own writes for up to 2.5 s.
 - **Test:** `TestAChainWhoseFsyncHangsAsksForNoPromises`.
+- **What remains:** A review asked to time the fsync apart from the log's pacing, and so to close the chain after 1 s. That was weighed, and not built. Until an fsync ends, nothing tells one that
+  hangs from one that is slow. A chain with fsyncs of 3.5 s keeps every promise ([4071](4071-a-slow-chain-seals-too-late.md)), and a shared disk stalls for over a second now and then. So a lower limit refuses requests
+  that would be kept, in the common case, and still breaks a second's promises in the rare one. To end it, a block would have to become final without its chain's disk. A standby does that.
