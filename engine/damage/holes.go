@@ -25,10 +25,13 @@ import (
 // before Pebble opens that. The newest writes may be missing, as after a power cut.
 func CheckForHoles(dir string) error {
 	name, err := atomicfs.ReadMarker(vfs.Default, dir, "manifest")
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && name == "") {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return nil // Pebble has yet to create it.
-	} else if err != nil {
+	case err != nil:
 		return err
+	case name == "":
+		return checkIsNew(dir)
 	}
 	m, err := readManifest(filepath.Join(dir, name))
 	if err != nil {
@@ -57,6 +60,16 @@ func CheckForHoles(dir string) error {
 		next = end
 	}
 	return nil
+}
+
+// checkIsNew is for a directory in which no marker names a manifest. Pebble would delete its tables, and replay its logs into a new database.
+func checkIsNew(dir string) error {
+	names, err := vfs.Default.List(dir)
+	hasTables := slices.ContainsFunc(names, func(name string) bool { return filepath.Ext(name) == tableSuffix })
+	if isOfOldFormat := slices.Contains(names, "CURRENT"); hasTables && !isOfOldFormat {
+		return fmt.Errorf("%w: no file names the manifest", ErrCorrupt)
+	}
+	return err
 }
 
 // A manifest is what Pebble would learn from that file.

@@ -10,7 +10,9 @@
 - **Fix:** Before Pebble opens a database, the engine checks that each log continues the one before, and that the first is the one that the manifest names, or begins exactly where a record of
   that ends. A bad record is damage unless the manifest's first log is still there, as it is after a torn write. `leave` checks the same.
 - **Wrong at first:** The logs were compared with the manifest's last record. A compaction's record is later than the tables, and so hid the loss of any log before it.
+  A lost manifest ended each start, where it had led to a rebuild. And without the marker that names the manifest, Pebble begins a new database from the logs, which is damage too.
 - **Weighed:** A seal could check each value that it only reads against the tries. That slows every block, and leaves `eth_call` wrong.
 - **Cost:** A start reads the logs twice. A record that a power cut tears between a start and the first flush costs a rebuild. The loss of the first log passes if a record was written exactly between
   its last write and the next log's first, or if the manifest has no flush since a start that had nothing to replay, and its first compaction ended after that log.
-- **Test:** `TestNoDamageToTheManifestLeavesAHoleUnnoticed`, `TestNoLostLogLeavesAHoleUnnoticed`, `TestNoPowerCutOrRestartIsTakenForAHole`
+- **Test:** `TestNoDamageToTheManifestLeavesAHoleUnnoticed`, `TestNoLostLogLeavesAHoleUnnoticed`, `TestAnEngineThatHasLostItsListOfTablesSetsThoseAside`,
+  `TestNoPowerCutOrRestartIsTakenForAHole`

@@ -75,11 +75,6 @@ func (p *process) openLibrary(genesis *statecopy.Genesis, listen netip.AddrPort)
 	}
 	watcher := &damage.Watcher{Dir: stack.ResolvePath(filepath.Base(databaseDir)), Note: p.note, Stop: p.stopAt}
 	watcher.WatchFiles()
-	if err := damage.CheckForHoles(watcher.Dir); errors.Is(err, damage.ErrCorrupt) {
-		p.stopAt(err)
-	} else if err != nil {
-		return nil, errors.Join(err, stack.Close())
-	}
 	c := ethconfig.Defaults
 	if c.Genesis, err = genesis.Prepare(databaseDir); err != nil {
 		return nil, errors.Join(err, stack.Close())
@@ -118,7 +113,11 @@ func (p *process) startWatched(stack *node.Node, c *ethconfig.Config, watcher *d
 		return nil, nil
 	})
 	defer watcher.Catch()
-	backend, err := eth.New(stack, c)
+	var backend *eth.Ethereum
+	err := damage.CheckForHoles(watcher.Dir)
+	if err == nil {
+		backend, err = eth.New(stack, c)
+	}
 	if failures := p.FailedStarts; watcher.MayPass(err, &failures) {
 		p.note(err)
 		time.Sleep(damage.RetryPause)
