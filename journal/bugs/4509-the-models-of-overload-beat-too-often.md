@@ -1,9 +1,9 @@
 # 4509. The older models of overload hear a heartbeat every millisecond
 
-- **State:** open
-- **Kind:** weak test
-- **Known issue:** The older models of overload get grants every millisecond, and not every 25 ms. At the true pace five miss their bounds, such as by 45 refusals of honest calls as a flood of the largest requests begins (G16).
+- **State:** fixed
 - **Found by:** [an independent check](../runs/review-of-the-tests-of-the-faster-path.md)
-- **Cause:** They always did, but [the grants](../grants.md) now travel in the heartbeat. Three of the five also fail at that pace without grants. The other two are not traced.
-- **Fix:** None was tried. The newer models have the true pace.
-- **No test:** Set `beatEvery` to 25 in `newLoadModel` to see it.
+- **How it showed:** At the true pace of 25 ms, five of them missed their bounds, such as by 45 refusals of honest calls as a flood of the largest requests began.
+- **Cause:** A probe began before the rate was known, and lasted a heartbeat too long. The queue that it had emptied then passed for a pause of the leader. And a standing queue passed for distance.
+- **Fix:** Every model has the true pace, and its first heartbeat in its first step, as before. No bound has changed. [grants.md](../grants.md#at-the-true-pace) has the changes to the grants.
+- **Cost:** The slack for starved gateways grows half as fast. That was not measured on real nodes.
+- **Test:** The models in `internal/gateway/pipeline`, five of which fail without the fix.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/sequencer/grant"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 const ms = time.Millisecond
@@ -30,14 +29,13 @@ var machines = map[string]machine{
 	"uneven":  {distance: 15 * ms, stall: 40 * ms, jitter: 100 * ms},
 }
 
-// onEachMachine runs a test on models with three gateways, and with heartbeats as seldom as a sequencer's.
+// onEachMachine runs a test on models with three gateways.
 func onEachMachine(t *testing.T, test func(t *testing.T, m *loadModel, on machine)) {
 	t.Parallel()
 	for name, on := range machines {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := newLoadModel(t, 3)
-			m.beatEvery = 25
 			on.lead(m)
 			test(t, m, on)
 		})
@@ -229,7 +227,6 @@ func TestGrantsDoNotCollapseOnAStarvedHost(t *testing.T) {
 	t.Parallel()
 	for _, stall := range []int64{50, 300, 900} {
 		m := newLoadModel(t, 1)
-		m.beatEvery = 25
 		random := rand.New(rand.NewPCG(1, 2))
 		var runsAt time.Time
 		m.weather = func() {
@@ -342,19 +339,57 @@ func TestABurstIsNotShedWhereTheCapacityIsUnknown(t *testing.T) {
 	})
 }
 
-// TestAStepOfLoadFarFromTheLeaderIsNotShed has large requests, at under half of the capacity.
+// TestAStepOfLoadFarFromTheLeaderIsNotShed has large requests, at under half of the capacity (bug 4530).
 func TestAStepOfLoadFarFromTheLeaderIsNotShed(t *testing.T) {
 	t.Parallel()
 	m := newLoadModel(t, 2)
-	m.beatEvery, m.capacity, m.distance = 25, 200, 260*ms
+	m.capacity, m.distance = 200, 260*ms
 	m.run(time.Second, m.crowd(2, 1, 50, 1))
 	step := m.crowd(50, 1, 10, 1)
 	step.resize(16)
 	m.run(3*time.Second, step)
-	knownbug.Expect(t, 4530, func() error {
-		if step.refused > 0 {
-			return fmt.Errorf("%d calls are refused below the capacity (G16)", step.refused)
+	m.wantServed("after the step", step, time.Second)
+}
+
+// writeSlowly makes the answers wait for a disk that does one write after another. Nine in ten take 100 to 300 ms.
+func (m *loadModel) writeSlowly(seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 1))
+	draw := func() time.Duration {
+		if random.Float64() < 0.9 {
+			return 100*ms + time.Duration(random.Int64N(int64(200*ms)))
 		}
-		return nil
-	})
+		return 2 * ms
+	}
+	endsAt, nextEndsAt := m.now, m.now.Add(draw())
+	m.weather = func() {
+		for !m.now.Before(endsAt) {
+			endsAt, nextEndsAt = nextEndsAt, nextEndsAt.Add(draw())
+		}
+		m.distance = nextEndsAt.Sub(m.now)
+	}
+}
+
+// TestGrantsDoNotCollapseBehindASlowDisk shows bug 4511. The load is two fifths of the capacity, and nine tenths of it must be served.
+// Guarantees: G16.
+func TestGrantsDoNotCollapseBehindASlowDisk(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		for _, calm := range []time.Duration{0, 3 * time.Second} {
+			m := newLoadModel(t, 2)
+			m.capacity = machineCapacity
+			usual := m.percent(40)
+			m.run(time.Second, usual)
+			m.run(2*time.Second, m.percent(160))
+			if calm > 0 {
+				m.run(calm, usual)
+				m.elect(machines["near"], 700*ms, usual)
+			}
+			m.writeSlowly(seed)
+			m.run(2*time.Second, usual)
+			m.run(8*time.Second, usual)
+			if lost := usual.refused + usual.failedLate; lost > (lost+usual.served)/10 {
+				t.Errorf("with seed %d and %v after the flood, %d calls are served, and %d refused", seed, calm, usual.served, lost)
+			}
+		}
+	}
 }

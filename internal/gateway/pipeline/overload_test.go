@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/internal/sequencer/grant"
+	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -35,8 +36,8 @@ type loadModel struct {
 	epoch uint64
 	// isOutbid says that the leader claims to be about to make way.
 	isOutbid bool
-	// beatEvery is the number of milliseconds between heartbeats. elections counts the changes of the leader.
-	beatEvery, elections int64
+	// elections counts the changes of the leader.
+	elections int64
 	// weather, if set, may change the leader before each step.
 	weather func()
 
@@ -114,11 +115,14 @@ type caller struct {
 
 const servedEachMs = 30
 
+// beatEvery is the number of milliseconds between the leader's heartbeats.
+const beatEvery = int64(timing.HeartbeatInterval / time.Millisecond)
+
 // newRequest is the number with which each request of the model ends.
 const newRequest = 0
 
 func newLoadModel(t *testing.T, gateways int) *loadModel {
-	m := &loadModel{t: t, capacity: servedEachMs, distance: 4 * time.Millisecond, epoch: 1, beatEvery: 1, now: time.Unix(1e9, 0)}
+	m := &loadModel{t: t, capacity: servedEachMs, distance: 4 * time.Millisecond, epoch: 1, now: time.Unix(1e9, 0)}
 	for range gateways {
 		m.addGateway()
 	}
@@ -237,7 +241,7 @@ func (m *loadModel) lead() {
 	for ; len(m.answers) > 0 && !m.now.Before(m.answers[0].due); m.answers = m.answers[1:] {
 		m.answers[0].from.post(forwardertest.Answer(m.answers[0].submit))
 	}
-	if m.now.UnixMilli()%m.beatEvery == 0 {
+	if m.now.UnixMilli()%beatEvery == 1 { // The first is in the first step, since a gateway is not ready before it.
 		m.grants.Review(m.now, true)
 		for _, g := range m.gateways {
 			g.post(m.heartbeat(g))
@@ -264,7 +268,7 @@ func (m *loadModel) heartbeat(to *modelGateway) any {
 		return new(protocol.Disconnected)
 	}
 	heartbeat := forwardertest.LeaderHeartbeat(promise.Epoch(1 + m.elections))
-	heartbeat.Counter = uint64(m.now.UnixMilli() / m.beatEvery)
+	heartbeat.Counter = uint64(m.now.UnixMilli() / beatEvery)
 	if !to.ignoresGrants {
 		heartbeat.Grant = m.grants.For(to.name)
 	}

@@ -44,19 +44,19 @@ func (g *Granter) measureDistances(now time.Time, t totals, leads bool) {
 	staysLate := now.Sub(p.onTimeAt) > t.roundTrip // Even frames that left after the first late answer are, so it is no stall.
 	switch {
 	case !g.pace.isFlooded:
-		*p = probe{nextAt: now, onTimeAt: p.onTimeAt}
+		*p = probe{nextAt: now.Add(3 * rateMemory), onTimeAt: p.onTimeAt} // Until the rate is known, a narrow grant would be too narrow.
 		for _, from := range g.gateways {
 			switch {
 			case g.pace.pause > wholeSpan/2: // The distance may have grown by that pause. If not, the next round trips show it.
 				from.distance = from.roundTrip
-			case t.offered <= g.pace.rate: // No queue grows. One may stand, so this must not widen a whole grant.
+			case t.offered <= g.pace.rate && !t.isHeld: // No queue grows. One may stand, so this must not widen a whole grant.
 				from.distance = max(from.distance, min(from.roundTrip, wholeSpan/2))
 			}
 		}
 	case !leads: // Nobody heeds its grants.
 		*p = probe{nextAt: now.Add(probeInterval), isRoutine: true, onTimeAt: now}
 	case p.isUnderWay():
-		p.isNarrow = p.isNarrow && now.Sub(p.beganAt) < t.roundTrip+3*shortQueue
+		p.isNarrow = p.isNarrow && now.Sub(p.beganAt) < t.roundTrip+shortQueue/2 // The next heartbeat ends it.
 		if now.Sub(p.beganAt) > 2*t.roundTrip+6*shortQueue {
 			g.endProbe(now)
 		}

@@ -139,10 +139,15 @@ func (g *Granter) Review(now time.Time, leads bool) {
 		switch {
 		case !g.pace.isFlooded:
 			units = max(units, unitsIn(wholeSpan+g.pace.pause, to.share), leastWholeUnits)
+			if !t.hasQueue() { // The rate of a load that has just begun is known only a round trip later.
+				units = max(units, unitsIn(to.distance, to.offered))
+			}
 		case g.probe.isNarrow:
-			units = max(unitsIn(g.probe.spanFor(to.distance), to.share)-extraUnits, extraUnits/4)
+			units = max(unitsIn(g.probe.spanFor(to.distance)+g.pace.wait(), to.share)-extraUnits, extraUnits/4)
 		case to.offered < to.share: // It is not the cause, and makes no queue.
 			units *= 2
+		case !g.probe.isUnderWay() && g.pace.isStarved(now): // The rate must grow, which takes round trips.
+			units = unitsIn(g.spanFor(to.distance, t)+to.distance/2, to.share)
 		}
 		before := to.grant
 		to.grant = protocol.Grant{Units: min(units, protocol.MaxGrantUnits), IsFlooded: g.pace.isFlooded}

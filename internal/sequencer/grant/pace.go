@@ -16,6 +16,8 @@ const (
 	maxExcess = 200 * time.Millisecond
 	// maxSlack bounds what the pauses of the leader add to the wait of a light client in a flood.
 	maxSlack = 100 * time.Millisecond
+	// A cycle over longCycle takes more than that. maxWait bounds what it adds, so that no request expires at the leader.
+	longCycle, maxWait = 75 * time.Millisecond, time.Second
 )
 
 // pace follows what the leader answers, and whether that keeps up with what the gateways are offered.
@@ -27,11 +29,15 @@ type pace struct {
 	rate, meanRate, bestRate float64
 	// gap is the longest that has lately passed without an answer, and pause the most of such a time that their size does not explain.
 	gap, pause time.Duration
+	// cycle is the longest gap that has lately come twice, as when the answers wait for one slow write after another.
+	cycle time.Duration
 	// excess is the work by which the offers have outrun floodFactor times the rate. It keeps noise from beginning or ending a flood.
 	excess    time.Duration
 	isFlooded bool
 	// calmAt is when the load was last no flood.
 	calmAt time.Time
+	// queuedAt is when there last was a queue, or a probe that emptied it.
+	queuedAt time.Time
 }
 
 // measure reports whether anything has been answered since its last call.
@@ -43,15 +49,20 @@ func (p *pace) measure(now time.Time, t totals, last *probe) bool {
 	passed := min(max(now.Sub(p.measuredAt), time.Microsecond), time.Minute)
 	// A single pause, such as a failover, says nothing about the capacity. One that comes again does.
 	counted := min(passed, interval+2*(p.gap+shortQueue))
-	p.gap = max(fade(p.gap, passed, memory), min(passed-interval, t.roundTrip))
-	p.rate = average(p.rate, p.answered, counted, max(rateMemory, t.distance))
+	gap := min(passed-interval, t.roundTrip)
+	p.cycle = max(fade(p.cycle, passed, memory+8*p.cycle), min(gap, p.gap))
+	p.gap = max(fade(p.gap, passed, memory), gap)
+	p.rate = average(p.rate, p.answered, counted, max(rateMemory, t.distance, p.wait()))
 	p.meanRate = average(p.meanRate, p.answered, counted, memory)
 	p.bestRate = max(p.meanRate, fade(p.bestRate, passed, 20*memory))
 	p.pause = fade(p.pause, passed, memory)
+	if last.isUnderWay() || t.hasQueue() {
+		p.queuedAt = now
+	}
 	if !last.isUnderWay() {
-		p.pause = max(p.pause, min(passed-workOf(p.answered, p.rate), t.roundTrip))
-		if last.isRoutine && !t.hasQueue() && p.slack() < maxSlack { // The leader waits for the gateways, which may be short of cores.
-			p.pause += counted / 4
+		p.pause = max(p.pause, min(passed-workOf(p.answered+extraUnits, p.rate), t.roundTrip)) // Every grant has those units to spare.
+		if last.isRoutine && p.isStarved(now) && p.slack() < maxSlack {                        // The leader waits for the gateways, which may be short of cores.
+			p.pause += counted / 8
 		}
 	}
 	p.judge(p.offered*counted.Seconds()/passed.Seconds(), counted, t)
@@ -78,8 +89,15 @@ func (p *pace) judge(offered float64, passed time.Duration, t totals) {
 	p.isFlooded = p.isFlooded && p.excess > 0 || p.excess > shortQueue
 }
 
+// isStarved reports whether the leader has had no queue for a while, and not for a probe.
+func (p *pace) isStarved(now time.Time) bool { return now.Sub(p.queuedAt) > rateMemory }
+
 // slack returns what a span needs to keep the leader busy through such pauses as it has lately had.
-func (p *pace) slack() time.Duration { return min(p.pause*3/2, maxSlack) }
+func (p *pace) slack() time.Duration { return max(min(p.pause*3/2, maxSlack), p.wait()) }
+
+// wait returns how long a request must expect to wait for long cycles, however short the queue is: for the rest of one, for
+// its own, and one to spare. A span without that would be shorter than a round trip, and each grant would make the next one smaller.
+func (p *pace) wait() time.Duration { return min(max(3*(p.cycle-longCycle), 0), maxWait) }
 
 // workOf returns how long some units take at a rate.
 func workOf(units, rate float64) time.Duration {
