@@ -1287,10 +1287,10 @@ The command removes the last three from a bug that is no longer open.
 | 4506 | [A follower that fell silent before an outage tripled the receipts that broke](4506-a-silent-courier-breaks-more-promises.md) | fixed |
 | 4507 | [A false frame, just as the sequencers' links turn slow, holds receipts up for over 3 s](4507-a-false-frame-after-a-sudden-delay.md) | fixed |
 | 4508 | [A test of the leader's checker could hang](4508-a-test-of-the-checker-could-hang.md) | fixed |
-| 4509 | [The older models of overload hear a heartbeat every millisecond](4509-the-models-of-overload-beat-too-often.md) | open |
+| 4509 | [The older models of overload hear a heartbeat every millisecond](4509-the-models-of-overload-beat-too-often.md) | fixed |
 | 4510 | [A trie node that the commit missed was not taken for damage](4510-a-missing-trie-node-was-not-damage.md) | fixed |
-| 4511 | [Once, service fell to a third some seconds after a flood](4511-a-collapse-after-a-flood.md) | open |
-| 4530 | [After a quiet time, a step of load far from the leader is refused in part](4530-a-step-of-load-far-from-the-leader-is-shed.md) | open |
+| 4511 | [Once, service fell to a third some seconds after a flood](4511-a-collapse-after-a-flood.md) | fixed |
+| 4530 | [After a quiet time, a step of load far from the leader is refused in part](4530-a-step-of-load-far-from-the-leader-is-shed.md) | fixed |
 | 4550 | [Couriers are blamed for a slow chain, and for the leader's full link](4550-couriers-are-blamed-for-a-slow-chain.md) | fixed |
 | 4551 | [A leader that is slow most of the time keeps the lead](4551-a-leader-that-is-often-slow-keeps-the-lead.md) | fixed |
 | 4552 | [Two tests of the simulation rest on a rare draw](4552-two-tests-rest-on-a-rare-draw.md) | fixed |
@@ -1351,6 +1351,7 @@ The command removes the last three from a bug that is no longer open.
 | 4815 | [Each cut from settlement starts a twin's wait for a page anew](4815-each-cut-starts-a-twins-wait-anew.md) | fixed |
 | 4816 | [Traces and searches of logs fill the library's caches with whole blocks](4816-traces-and-searches-fill-the-librarys-caches.md) | fixed |
 | 4818 | [A client can make the book sum all open promises every few seconds](4818-a-client-makes-the-book-sum-all-promises.md) | fixed |
+| 4850 | [Load is shed while a starved leader makes way](4850-a-starved-leader-sheds-load.md) | partly fixed |
 | 4900 | [A gateway's stop could cut off the longest call](4900-a-stop-cuts-off-the-longest-call.md) | fixed |
 | 4901 | [One flipped bit in an engine's `genesis.json` kept its chain down](4901-a-bit-in-an-engines-genesis-keeps-its-chain-down.md) | fixed |
 

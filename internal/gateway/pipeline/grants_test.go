@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/sequencer/grant"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 const ms = time.Millisecond
@@ -392,4 +393,21 @@ func TestGrantsDoNotCollapseBehindASlowDisk(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestNothingIsShedIfASlowLeaderNoticesLate(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 1)
+	clients := m.crowd(200, 1, 10, 1)
+	m.run(time.Second, clients)
+	m.capacity = 2
+	m.run(750*ms, clients)
+	m.isOutbid = true
+	m.run(500*ms, clients)
+	knownbug.Expect(t, 4850, func() error {
+		if clients.refused > 0 {
+			return fmt.Errorf("%d calls are refused while the leader makes way (G58)", clients.refused)
+		}
+		return nil
+	})
 }

@@ -49,6 +49,19 @@ func TestALeaderIsShortOfCoresSoonerIfRequestsPileUp(t *testing.T) {
 	}
 }
 
+// This shows bug 4850.
+func TestAReplicaThatIsKeptFromIdleCoresIsShortOfThem(t *testing.T) {
+	for stall, want := range map[time.Duration][3]bool{2 * ms: {}, 8 * ms: {false, false, true}, 18 * ms: {false, true, true}} {
+		var p processors
+		for range processorReadings {
+			p.add(Reading{Use: cores.Use{Used: 0.1, Spare: 4}, Stall: stall})
+		}
+		if got := [3]bool{p.isShort(true, false), p.isShort(true, true), p.isShort(false, false)}; got != want {
+			t.Errorf("with stalls of %v, a calm leader, an overloaded one and a follower are short: %v, want %v", stall, got, want)
+		}
+	}
+}
+
 func TestTheRoundTripToTheGatewaysIsThatOfTheirRequests(t *testing.T) {
 	r, now := gatewayReach{links: map[string]*gatewayLink{}}, time.Unix(0, 0)
 	for beat := range uint64(40) {

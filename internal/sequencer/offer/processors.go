@@ -30,6 +30,9 @@ const (
 	// A leader is short of cores if it uses over leadersShare of those that it can have. A follower is if the leader's use
 	// would be over followersShare of its own.
 	leadersShare, followersShare = 0.8, 0.6
+	// A leader behind which requests pile up is also short of cores if it stalls for starvingStall at a time. The cores that
+	// stand idle are then of no use to it. A follower is if it stalls for half as long.
+	starvingStall = 12 * time.Millisecond
 )
 
 // A Reading describes one ProcessorInterval.
@@ -53,6 +56,9 @@ func (p *processors) add(reading Reading) {
 
 // isShort returns raftlog.Reach.IsShortOfCores.
 func (p *processors) isShort(leads, isOverloaded bool) bool {
+	if stall := p.stall(leads, isOverloaded); leads && isOverloaded && stall >= starvingStall || !leads && stall >= starvingStall/2 {
+		return true
+	}
 	readings, needed := p.readings, processorReadings
 	if isOverloaded {
 		needed = overloadReadings

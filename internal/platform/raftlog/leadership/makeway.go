@@ -121,11 +121,15 @@ func (j *Judge) offerBeside(p *Link) offer {
 	own := j.offer
 	// No gateway is further away than it is by way of the peer. The rest is the wait behind the gateway's own frames.
 	own.delay -= max(own.toGateways-p.offer.toGateways-p.usualTrip.Value(), 0)
-	if own.isShortOfCores && p.offer.isShortOfCores {
-		own.delay -= flawDelay
+	var flaw time.Duration // No queue explains it.
+	if own.isShortOfCores {
+		own.delay, flaw = own.delay-flawDelay, flawDelay
 	}
 	if j.reach.IsOverloaded {
 		own.delay = max(own.delay-queueAllowance, stallsPerReceipt*j.reach.Stall)
+	}
+	if !p.offer.isShortOfCores {
+		own.delay += flaw
 	}
 	return own
 }

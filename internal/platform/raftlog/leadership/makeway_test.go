@@ -123,6 +123,20 @@ func TestAFollowerOnABusyHostCanWinButDoesNotComeBackIfItWasShortOfCores(t *test
 	}
 }
 
+// This shows bug 4850.
+//
+// Guarantees: G58.
+func TestAnOverloadedLeaderThatIsShortOfCoresMakesWayForAPeerWithAHandicap(t *testing.T) {
+	for _, isPeerShort := range []bool{false, true} {
+		j, peer := newRace(Reach{Stall: 18 * ms, IsOverloaded: true, IsShortOfCores: true})
+		peer.offer.delay, peer.offer.isShortOfCores = largestHandicap, isPeerShort
+		j.UpdateOffer(true, 0, 0)
+		if makesWay := j.Rule(500*ms, isPeer) != nil; makesWay == isPeerShort {
+			t.Errorf("the peer is short of cores: %t, and the leader makes way: %t", isPeerShort, makesWay)
+		}
+	}
+}
+
 // The simulation cannot play these boundaries, because its disks add to every round trip.
 func TestALeaderIsOutbidExactlyBeyondTheTolerableDelayAndTheMargin(t *testing.T) {
 	j := NewJudge(&Links{Limits: Limits{TolerableDelay: time.Second}})
