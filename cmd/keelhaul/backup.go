@@ -27,7 +27,9 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	if err := copyPauses(network, overview, c.Out); err != nil {
 		return fmt.Errorf("%s lacks the list of paused chains, so make another backup: %w", c.Out, err)
 	}
-	witnessRecord(ctx, network, overview)
+	if err := witnessRecord(ctx, network, overview); err != nil {
+		return fmt.Errorf("%s is complete, but keep the earlier backups: %w", c.Out, err)
+	}
 	if err := network.NoteSeen(config.Seen{BackupMs: overview.TimeMs}); err != nil {
 		fmt.Fprintf(os.Stderr, "%s was not updated: %v\n", config.SeenFile, err)
 	}

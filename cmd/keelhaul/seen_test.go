@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http/httptest"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -20,16 +19,19 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record"
 )
 
-// withMember returns a new public network whose only member has these methods.
-func withMember(t *testing.T, methods jsonrpc.Methods) *config.Network {
-	member := httptest.NewServer(jsonrpc.Handler(methods))
-	t.Cleanup(member.Close)
+// withMember returns a new public network whose only member and only oracle have these methods.
+func withMember(t *testing.T, ofMember, ofOracle jsonrpc.Methods) *config.Network {
+	servers := map[config.Role]*httptest.Server{}
+	for role, methods := range map[config.Role]jsonrpc.Methods{config.Settlement: ofMember, config.Oracle: ofOracle} {
+		servers[role] = httptest.NewServer(jsonrpc.Handler(methods))
+		t.Cleanup(servers[role].Close)
+	}
 	dir := initAt(t, "127.0.0.2", initCmd{}).Dir
 	var network *config.Network
 	err := config.EditTopology(dir, func(n *config.Network) error {
 		for i := range n.Nodes {
-			if n.Nodes[i].Role == config.Settlement {
-				n.Nodes[i].HTTP = member.Listener.Addr().String()
+			if server := servers[n.Nodes[i].Role]; server != nil {
+				n.Nodes[i].HTTP = server.Listener.Addr().String()
 			}
 		}
 		network = n
@@ -44,30 +46,40 @@ func withMember(t *testing.T, methods jsonrpc.Methods) *config.Network {
 // Guarantees: G35.
 func TestStatusNoticesThatEveryDiskAndAnchorHasGoneBack(t *testing.T) {
 	type story struct {
-		history     byte
-		first, last uint64
-		isLost      bool
-		seen        uint64
+		history                   byte
+		first, oraclesFirst, last uint64
+		isLost                    bool
+		seen                      uint64
 	}
 	var now atomic.Pointer[story]
-	network := withMember(t, jsonrpc.Methods{"keelhaul_getSettlementBlock": func(_ context.Context, p jsonrpc.Params) (any, error) {
+	blockAt := func(isOracle bool, p jsonrpc.Params) (any, error) {
 		var number hexutil.Uint64
 		switch s, err := now.Load(), json.Unmarshal(p[0], &number); {
 		case err != nil || uint64(number) > s.last:
 			return nil, err
-		case uint64(number) < s.first:
+		case uint64(number) < s.oraclesFirst || (!isOracle && uint64(number) < s.first):
 			return nil, refusal.Pruned
 		default:
 			return map[string]any{"hash": common.Hash{s.history, byte(number)}}, nil
 		}
-	}})
-	for _, s := range []story{{1, 1, 10, false, 9}, {1, 1, 20, false, 19}, {2, 1, 15, true, 19}, {2, 1, 30, true, 19}, {1, 25, 40, false, 39}} {
+	}
+	methods := func(isOracle bool) jsonrpc.Methods {
+		return jsonrpc.Methods{"keelhaul_getSettlementBlock": func(_ context.Context, p jsonrpc.Params) (any, error) { return blockAt(isOracle, p) }}
+	}
+	network := withMember(t, methods(false), methods(true))
+	for _, s := range []story{
+		{1, 1, 1, 10, false, 9}, {1, 1, 1, 20, false, 19},
+		{2, 1, 1, 15, true, 19}, {2, 1, 1, 30, true, 19}, {2, 25, 25, 30, true, 19}, // The fork is remembered once it is pruned.
+		{1, 1, 1, 40, false, 39},                            // The newer disks are back.
+		{2, 45, 1, 50, true, 39}, {1, 45, 1, 50, false, 49}, // Only the oracle has the block.
+		{1, 55, 55, 60, false, 59},
+	} {
 		now.Store(&s)
 		o := &monitor.Overview{Verdicts: &monitor.VerdictTotals{SettlementBlock: s.last}}
-		witnessRecord(t.Context(), network, o)
+		problem := witnessRecord(t.Context(), network, o)
 		seen, err := network.ReadSeen(disk.OS)
-		if err != nil || seen.Block != s.seen || strings.Contains(strings.Join(o.Problems, ""), "has lost blocks") != s.isLost {
-			t.Errorf("with %+v, block %d is noted, and the problems are %q: %v", s, seen.Block, o.Problems, err)
+		if err != nil || seen.Block != s.seen || (problem != nil) != s.isLost {
+			t.Errorf("with %+v, block %d is noted, and the problem is %v: %v", s, seen.Block, problem, err)
 		}
 	}
 }
@@ -85,7 +97,7 @@ func TestANonceAloneRepeatsNoOtherCommandsTransaction(t *testing.T) {
 			}
 			return nil, err
 		},
-	})
+	}, nil)
 	run := func(flags operatorTxFlags) error {
 		flags.Config = network.Dir
 		s, err := flags.connect()

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
@@ -38,7 +39,9 @@ func (c *statusCmd) Run(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	witnessRecord(ctx, network, overview)
+	if err := witnessRecord(ctx, network, overview); err != nil {
+		overview.Problems = slices.Insert(overview.Problems, 0, err.Error())
+	}
 	if c.JSON {
 		err = printJSON(overview)
 	} else {

@@ -212,7 +212,8 @@ func (p *Plan) checkRecord() {
 	if highest := m.highestSeen(); highest > m.state.Height {
 		p.doubtEnd("block %d was final, but the surviving record ends with block %d", highest, m.state.Height)
 	}
-	if hash, isKnown := m.hashOf(m.seen.Block); m.seen.Block > m.state.Height || (m.seen.Block > 0 && isKnown && hash != m.seen.Hash) {
+	hash, isKnown := m.hashOf(m.seen.Block)
+	if m.seen.Block > m.state.Height || (m.seen.Block > 0 && (isKnown || m.seen.IsLost) && hash != m.seen.Hash) {
 		p.doubtEnd("%s has seen a final block %d that the surviving record lacks", config.SeenFile, m.seen.Block)
 	}
 	if m.hasSuccessor {

@@ -17,6 +17,8 @@ type Seen struct {
 	Genesis common.Hash `json:"genesis"`
 	Block   uint64      `json:"block"`
 	Hash    common.Hash `json:"hash"`
+	// IsLost says that the nodes have denied that block. It is remembered, since they will prune the block that has its number.
+	IsLost bool `json:"lost,omitempty"`
 	// BackupMs is when the last backup was made, or 0.
 	BackupMs int64 `json:"backupMs,omitempty"`
 }
@@ -29,7 +31,7 @@ func (n *Network) ReadSeen(fsys disk.FS) (seen Seen, err error) {
 	return seen, err
 }
 
-// NoteSeen durably notes a block and a backup, as far as they are later than the noted ones.
+// NoteSeen durably notes a block and a backup, unless they are earlier than the noted ones.
 func (n *Network) NoteSeen(next Seen) error {
 	lock, err := disk.LockDir(n.Dir)
 	if err != nil {
@@ -40,8 +42,8 @@ func (n *Network) NoteSeen(next Seen) error {
 	if err != nil {
 		return err
 	}
-	if next.Block > seen.Block {
-		seen.Block, seen.Hash = next.Block, next.Hash
+	if next.Block >= seen.Block {
+		seen.Block, seen.Hash, seen.IsLost = next.Block, next.Hash, next.IsLost
 	}
 	seen.BackupMs = max(seen.BackupMs, next.BackupMs)
 	return replaceFile(filepath.Join(n.Dir, SeenFile), jsonText(seen), 0o644)
