@@ -70,6 +70,7 @@ func TestAPublicNetworkNeitherMakesNorLosesEther(t *testing.T) {
 	g = connect(t, g.url)
 	gift := alice.nextTx(quay)
 	g.promise(t, bundle(gift))
+	fails(t, "is not empty", n.Args("admin remove-chain quay --backup", devnet.DataDir(n.Dir, ""))...)
 	afterQuay := filepath.Join(t.TempDir(), "backup")
 	succeeds(t, n.Args("admin remove-chain quay --backup", afterQuay)...)
 	check(t, expect(strings.Contains(n.Run("recover inspect", afterQuay), "record: blocks"), "remove-chain has made no backup"))

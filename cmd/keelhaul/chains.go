@@ -23,6 +23,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
+	"github.com/keelhaul/keelhaul/internal/recovery"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
@@ -325,7 +326,12 @@ func (c *removeChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 		err = errors.New("nothing was changed: once the chain's disk is gone, a recovery from an earlier backup may have to pay all its last " +
 			"receipts; add --backup DIR to make a new one when it has left, or else --no-backup")
 	case !chain.HasLeft():
-		err = c.closeAndEmpty(ctx, s)
+		if c.Backup != "" {
+			err = recovery.PrepareBackup(s.Network, c.Backup)
+		}
+		if err == nil {
+			err = c.closeAndEmpty(ctx, s)
+		}
 	}
 	if err != nil {
 		return err

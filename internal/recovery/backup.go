@@ -102,6 +102,15 @@ func (b *backup) retry(ctx context.Context, attempt func() error) error {
 	}
 }
 
+// PrepareBackup fails unless Backup could begin in dir.
+func PrepareBackup(network *config.Network, dir string) error {
+	lock, err := claimForBackup(network, dir)
+	if err != nil {
+		return err
+	}
+	return lock.Close()
+}
+
 // claimForBackup locks a directory that is empty, or holds an incomplete backup of this network.
 func claimForBackup(network *config.Network, dir string) (io.Closer, error) {
 	if err := disk.MakeDir(disk.OS, dir); err != nil {

@@ -7,4 +7,4 @@
 - **Fix:** On a public network on other hosts it needs `--backup DIR` or `--no-backup`. It makes the backup once the chain has left, when the record has every verdict, and before it
   says to stop the chain's node. `status` also points out a last backup that is over a day old. No command can make up for backups that are not made.
 - **Cost:** A script that removes a chain with `--config` needs one of the flags.
-- **Test:** The test of a public network's ether in `e2e/ether_test.go` fails without the fix.
+- **Test:** `TestAPublicNetworkNeitherMakesNorLosesEther` fails without the fix.

@@ -1334,6 +1334,7 @@ The command removes the last three from a bug that is no longer open.
 | 4746 | [A host name with a link-local address keeps its nodes down](4746-a-link-local-address-keeps-a-node-down.md) | fixed |
 | 4747 | [`--listen` cuts a host's nodes from each other](4747-listen-cuts-a-hosts-nodes-from-each-other.md) | fixed |
 | 4748 | [A successor ignores the orders that another copy of the operator's directory has noted](4748-orders-of-another-copy-are-ignored.md) | fixed |
+| 4749 | [`backup` hides a fork, and `status` misses it once the members have pruned the noted block](4749-a-fork-is-missed-once-its-block-is-pruned.md) | fixed |
 | 4770 | [Over plain HTTP, anyone on the way can forge a receipt that the clients accept](4770-anyone-on-the-way-can-forge-a-receipt.md) | fixed |
 | 4771 | [While its chain is silent, the plain look-up calls a leg `open` that may have landed](4771-a-landed-leg-is-called-open.md) | fixed |
 | 4772 | [Through viem's transport, a refused API key ends an unknown outcome in `malformed`](4772-viems-transport-hides-a-refused-key.md) | fixed |

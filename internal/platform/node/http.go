@@ -46,7 +46,10 @@ func (n *Node) newPortGuard() *ratelimit.PortGuard {
 		}
 		n.resources = resourcesOf(guard)
 		n.registerResourceMetrics()
-		go n.Net.Follow(n.stopped, func(current *config.Topology) { guard.SetKeys(current.APIKeys) })
+		go n.Net.Follow(n.stopped, func(current *config.Topology) {
+			guard.SetKeys(current.APIKeys)
+			guard.TrustProxies(current.Proxies)
+		})
 		guard.ScheduleTasks(scheduler)
 		return guard
 	}

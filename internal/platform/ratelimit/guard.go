@@ -54,7 +54,7 @@ type PortGuard struct {
 	reserve         reserve
 
 	// proxies has the addresses of TrustProxies.
-	proxies []netip.Addr
+	proxies atomic.Pointer[[]netip.Addr]
 	// nodes is nil unless AcceptNodes has been called.
 	nodes *nodePort
 

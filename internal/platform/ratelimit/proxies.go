@@ -9,11 +9,12 @@ import (
 )
 
 // TrustProxies makes the limits on rates and memory count each request from these addresses against the client that the proxy
-// names. A proxy must limit its clients' connections itself. Call it before serving.
-func (g *PortGuard) TrustProxies(proxies []netip.Addr) { g.proxies = proxies }
+// names. A proxy must limit its clients' connections itself. It applies to new connections.
+func (g *PortGuard) TrustProxies(proxies []netip.Addr) { g.proxies.Store(&proxies) }
 
 func (g *PortGuard) isProxy(ip net.IP) bool {
-	return slices.ContainsFunc(g.proxies, func(proxy netip.Addr) bool { return ip.Equal(proxy.AsSlice()) })
+	proxies := g.proxies.Load()
+	return proxies != nil && slices.ContainsFunc(*proxies, func(proxy netip.Addr) bool { return ip.Equal(proxy.AsSlice()) })
 }
 
 // addressOf returns the key and the principal of the address that a request is charged to. Only the last entry of X-Forwarded-For
