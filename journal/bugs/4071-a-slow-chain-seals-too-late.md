@@ -8,6 +8,7 @@
   in its listening. One late answer, as after a pause of settlement, still is. The members' reports of their copies, without which no block is posted, no longer wait behind that fsync.
 - **Wrong at first:** Three times the lag passed the unit test and failed on real processes. A seal needs two fsyncs, of the log and of its index. And the injected `syncMs` did not reach the
   attestation's file, which alone was written past package disk, so the node saw no lag at all. A slow device slows both.
-- **Cost:** With fsyncs of over 0.7 s, a leg that is on its way has less than 25 s: at least 27 s less three fsyncs. No rule can give both, since the deadline is signed before the disk turns slow,
+- **Cost:** The leader adds up to a quarter of the grace period to the deadlines of a chain that reports slow saves, which it shares with an engine's time. If fsyncs turn slower than 0.7 s only
+  after a promise, a leg that is on its way has less than 25 s: at least 27 s less three fsyncs. No rule can give both there, since the deadline is signed already,
   and the block needs its fsyncs before that. A status takes one more goroutine on its way.
-- **Test:** `TestAChainWithASlowDiskStopsWaitingInTimeForItsFsyncs`, `TestALateAnswerOfAPausedSettlementIsNoSlowDisk`, `TestAMembersMessagesDoNotWaitForTheFsyncOfAnAttestation`
+- **Test:** `TestAChainWithASlowDiskStopsWaitingInTimeForItsFsyncs`, `TestADeadlineAllowsForADiskThatIsKnownToBeSlow`, `TestALateAnswerOfAPausedSettlementIsNoSlowDisk`, `TestAMembersMessagesDoNotWaitForTheFsyncOfAnAttestation`

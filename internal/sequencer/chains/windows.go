@@ -18,9 +18,6 @@ const (
 	// MaxExtraMargin bounds the time by which a block's cut-off is moved earlier, for the chain's backlog and the
 	// commit margin together. A chain that would need more gets no promises.
 	MaxExtraMargin = 2 * time.Second
-	// mostSealingDivisor gives the part of a grace period that a deadline may add for an engine's seal. Clients and the record
-	// accept a whole one, of which a stale status can take half.
-	mostSealingDivisor = 4
 )
 
 // A WindowChooser chooses the blocks that new requests may get.
@@ -35,6 +32,7 @@ type WindowChooser struct {
 	bookIsComplete bool
 	gasPricePeaks  []recentPeak // of each chain's suggested gas price
 	lastClosed     []closing    // by chain
+	slowSaves      []slowSave   // by chain
 	// firstProposed has, by chain, the furthest first open block that an undecided entry of this replica may bring.
 	firstProposed []promise.BlockNumber
 	// allFinalAt has, by chain, when an overdue block last waited for the log, with all earlier ones final.
@@ -54,6 +52,7 @@ func NewWindowChooser(
 // AddChain makes room for the book's next chain.
 func (w *WindowChooser) AddChain() {
 	w.gasPricePeaks = append(w.gasPricePeaks, recentPeak{})
+	w.slowSaves = append(w.slowSaves, slowSave{})
 	w.lastClosed = append(w.lastClosed, closing{})
 	w.firstProposed = append(w.firstProposed, 0)
 	w.allFinalAt = append(w.allFinalAt, time.Time{})
@@ -155,9 +154,7 @@ func (w *WindowChooser) chooseWindow(
 	untilSealMs := g.SealMs(chain, window.First) - chainMs
 	statusAgeMs := now.Sub(w.settlement.StatusAt()).Milliseconds()
 	window.SealHeight = w.settlement.Status().Height + uint64((statusAgeMs+untilSealMs)/g.SettlementBlockMs)
-	if c := &g.Chains[chain]; c.IsEVM() { // A full block stops waiting for its legs that much before its deadline.
-		window.SealHeight += min(g.BlocksToSeal(c.PeakGasLimit()), g.GraceBlocks/mostSealingDivisor)
-	}
+	window.SealHeight += w.slowSaves[chain].blocksToSeal(now, g, chain, status.Saved)
 
 	silence := timing.Elapsed(link.lastAlive(), now)
 	delay := max(silence, backlog+commitMargin, time.Duration(status.DelayMs)*time.Millisecond)
