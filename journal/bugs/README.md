@@ -1335,6 +1335,7 @@ The command removes the last three from a bug that is no longer open.
 | 4747 | [`--listen` cuts a host's nodes from each other](4747-listen-cuts-a-hosts-nodes-from-each-other.md) | fixed |
 | 4748 | [A successor ignores the orders that another copy of the operator's directory has noted](4748-orders-of-another-copy-are-ignored.md) | fixed |
 | 4749 | [`backup` hides a fork, and `status` misses it once the members have pruned the noted block](4749-a-fork-is-missed-once-its-block-is-pruned.md) | fixed |
+| 4750 | [Release 5's program runs on a chain's disk after `finish-upgrade`](4750-release-5-runs-on-a-chains-upgraded-disk.md) | fixed |
 | 4770 | [Over plain HTTP, anyone on the way can forge a receipt that the clients accept](4770-anyone-on-the-way-can-forge-a-receipt.md) | fixed |
 | 4771 | [While its chain is silent, the plain look-up calls a leg `open` that may have landed](4771-a-landed-leg-is-called-open.md) | fixed |
 | 4772 | [Through viem's transport, a refused API key ends an unknown outcome in `malformed`](4772-viems-transport-hides-a-refused-key.md) | fixed |
