@@ -45,7 +45,7 @@ func serveIndexed(t testing.TB, q *Service) string {
 	jobs.Go(func() { index.Keep(t.Context(), func() <-chan struct{} { return nil }) })
 	jobs.Go(func() { q.keepProving(t.Context()) })
 	t.Cleanup(jobs.Wait)
-	for index.Last() < height {
+	for index.Last() < height || q.Stale() {
 		time.Sleep(time.Millisecond)
 	}
 	server := httptest.NewServer(jsonrpc.Handler(q.MethodsWith(index)))

@@ -162,11 +162,12 @@ func (s *State) Verdict(sequence promise.Sequence, hash common.Hash, history His
 	if verdict, ok := history.Forgotten(hash); ok && verdict.Sequence == sequence {
 		return &verdict, nil
 	}
-	if verdict, err := s.oldVerdict(sequence, hash); verdict != nil || err != nil {
-		return verdict, err
+	if verdict := s.oldVerdict(sequence, hash); verdict != nil {
+		return verdict, nil
 	}
 	if succession := s.genesis.Succession; succession != nil && sequence < succession.FirstSequence {
-		return nil, nil
+		// A lost block may have judged it. Clients of every release claim their receipt after this reason.
+		return nil, refusal.Pruned.Because("this network has inherited no verdict on its predecessor's promise %d; claim the receipt", sequence)
 	}
 	p, recordedAt, err := history.Statement(sequence)
 	if p == nil || p.Hash() != hash {

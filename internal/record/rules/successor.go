@@ -261,19 +261,14 @@ func (a *blockApplier) releaseOld(t *trackedPromise) bool {
 }
 
 // oldVerdict is Verdict for a promise that the state does not track, if a predecessor may have made it.
-func (s *State) oldVerdict(sequence promise.Sequence, hash common.Hash) (*record.Verdict, error) {
+func (s *State) oldVerdict(sequence promise.Sequence, hash common.Hash) *record.Verdict {
 	if v, ok := s.oldVerdicts[hash]; ok && v.Sequence == sequence {
-		return &v, nil
+		return &v
 	}
-	var err error
 	for i := range s.estates {
-		estate := &s.estates[i]
-		if judgedAt := estate.HonoredAt(sequence, hash); judgedAt > 0 {
-			return &record.Verdict{Sequence: sequence, PromiseHash: hash, JudgedAt: judgedAt}, nil
-		}
-		if estate.FirstSequence <= sequence && sequence < estate.OldestSequence {
-			err = refusal.Pruned
+		if judgedAt := s.estates[i].HonoredAt(sequence, hash); judgedAt > 0 {
+			return &record.Verdict{Sequence: sequence, PromiseHash: hash, JudgedAt: judgedAt}
 		}
 	}
-	return nil, err
+	return nil
 }

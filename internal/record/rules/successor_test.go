@@ -303,3 +303,24 @@ func TestASuccessorPaysAPromiseWhoseDeadlineTheOldRecordShowsAsMissed(t *testing
 		wantPaid(t, g, c.paid)
 	}
 }
+
+// Guarantees: G40.
+func TestAPromiseThatALostBlockHasHonoredIsNotUnknown(t *testing.T) {
+	old := rulestest.SmallGame(t)
+	old.AddStatement(old.Promise(1, 6, old.Leg(ferrow, 1, 0, 1)))
+	old.Seal(ferrow, 1)
+	old.EndBlock()
+	honored := old.Promise(2, 6, old.Leg(ferrow, 2, 0, 2))
+	successor := succeed(t, old, 1000, rules.ChainRemains{Shared: 1, Later: []record.HashRun{blockOf(2, 2)}, Head: 2})
+	old.AddStatement(honored)
+	old.Seal(ferrow, 2)
+	old.EndBlock() // No disk has kept this block.
+	old.WantVerdict(honored, 2, 0)
+
+	successor.EndBlock()
+	if v, err := successor.Verdict(honored.Sequence, honored.Hash(), successor.Store); !errors.Is(err, refusal.Pruned) {
+		t.Errorf("the verdict is %+v, %v", v, err)
+	}
+	successor.EndBlock(old.ClaimOf(honored))
+	successor.WantVerdict(honored, 2, 0)
+}
