@@ -39,6 +39,8 @@ type WantSequenced struct {
 	Height uint64         `pb:"671"`
 	// Renews asks only for FoundReceipt.Kept, with a new signature of the sender's own key.
 	Renews bool `pb:"410"`
+	// Client stands for the gateway's client that has caused a search. A sequencer divides its time equally among those.
+	Client uint64 `pb:"673"`
 }
 
 // Sequenced holds the wanted batches since the message before. There is one for each Released, if need be with no batch,
@@ -73,7 +75,7 @@ type Signatures struct {
 }
 
 // ReceiptsTransfer answers many look-ups of a gateway at once. Its argument is a WantReceipts, and it has one FoundReceipt for
-// each search.
+// each search. The searches of one Client are answered in their order.
 const ReceiptsTransfer = "receipts"
 
 // MaxSearches is the most searches in a WantReceipts.
@@ -101,6 +103,9 @@ type FoundReceipt struct {
 	Open        []promise.Sequence `pb:"670"`
 	Next        promise.Sequence   `pb:"671"`
 	LostUntilMs uint64             `pb:"672"`
+
+	// Client is that of the search. Release 6 leaves it 0, and answers all in order.
+	Client uint64 `pb:"673"`
 }
 
 // RecordedTransfer takes a batch's statements from a member's record to a sequencer. Its argument is a WantRecorded, and it is one

@@ -83,7 +83,7 @@ func (q *Queue) Do(ctx context.Context, work func() error) error {
 
 // Take is Do for work that may outlast its caller, which must have the permit released.
 func (q *Queue) Take(ctx context.Context) (permit *Permit, err error) {
-	Wait(ctx, func() { permit, err = q.join(flowOf(ctx)).await(ctx) })
+	Wait(ctx, func() { permit, err = q.join(FlowOf(ctx)).await(ctx) })
 	return permit, err
 }
 

@@ -218,8 +218,8 @@ func Of(ctx context.Context) *Task {
 	return t
 }
 
-// flowOf returns the flow of the task that ctx carries, or the zero Flow.
-func flowOf(ctx context.Context) Flow {
+// FlowOf returns the flow of the task that ctx carries, or the zero Flow.
+func FlowOf(ctx context.Context) Flow {
 	if t := Of(ctx); t != nil {
 		return t.flow
 	}

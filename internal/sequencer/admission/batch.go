@@ -20,9 +20,10 @@ type Batch struct {
 	clockMs    uint64   // the book's clock when the promises were given
 	statements []byte   // one wire.AppendStatement for each promise
 	starts     []uint32 // the offset of each promise in statements
-	// senders is for open.go. hasSenders is false for a batch that was read from a disk.
-	senders    []notedSender
-	hasSenders bool
+	// senders and senderFilter are for open.go. hasSenders is false for a batch that was read from a disk.
+	senders      []notedSender
+	senderFilter senderFilter
+	hasSenders   bool
 	// unsalted has a bit for each promise for which the book knows that unsaltedID gives no other ID. A batch that was read
 	// from a disk has none.
 	unsalted [protocol.MaxFrameRequests / 64]uint64

@@ -18,8 +18,20 @@ type notedSender struct {
 	sender common.Address
 }
 
+// A senderFilter has one bit set for each sender of a batch, so that a search skips most batches unread.
+type senderFilter [128]byte
+
+func (f *senderFilter) add(sender *common.Address) { f[sender[0]%128] |= 1 << (sender[1] % 8) }
+
+func (f *senderFilter) mayHave(sender *common.Address) bool {
+	return f[sender[0]%128]&(1<<(sender[1]%8)) != 0
+}
+
 // noteSenders is called for the promise that the batch is about to get.
 func (b *Batch) noteSenders(txs []ethtx.Tx, beneficiary *common.Address) {
+	for i := range txs {
+		b.senderFilter.add(&txs[i].From)
+	}
 	for i := range txs {
 		if txs[i].From != *beneficiary {
 			for j := range txs {
@@ -111,6 +123,9 @@ func (o *OpenPromises) Of(sender common.Address, from, end promise.Sequence, max
 		if len(s.Sequences) >= maxPromises || maxBytes <= 0 {
 			s.Next = batch.First
 			return s, !o.mayLackLegs
+		}
+		if batch.hasSenders && !batch.senderFilter.mayHave(&sender) {
+			continue
 		}
 		found, noted := len(s.Sequences), batch.senders
 		for i := range batch.Count() {

@@ -107,3 +107,11 @@ func TestAHaltedChainMakesNoListOfOpenPromisesDearer(t *testing.T) {
 		}
 	}
 }
+
+func TestAListOfOpenPromisesReadsNoBatchOfOtherSenders(t *testing.T) {
+	r := newRig(t)
+	r.promised(spend{from: 1})
+	own := r.promised(spend{from: 2})
+	r.batches[0].statements = nil // Reading it would panic.
+	r.wantOpen(2, own.Sequence)
+}

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/internal/core/protobuf"
@@ -35,7 +34,7 @@ func TestAnActiveKeySignsAnOldBatchAgainOnlyIfTheRecordHasIt(t *testing.T) {
 		{"one that a stolen key has made up", madeUp, own, false},
 		{"a batch at a sequencer whose own key is retired", recorded, []common.Address{{1}}, false},
 	} {
-		r := &renewer{signer: signer, renewed: lru.NewCache[protocol.KeptSignature, protocol.KeptSignature](1)}
+		r := &newStreamer(signer).renewer
 		r.status.Store(&protocol.SettlementStatus{Signers: c.active})
 		r.members = func() []string { return []string{"down", "up"} }
 		r.fetch = func(_ context.Context, from, _ string, _ []byte, read func(*bufio.Reader) error) error {
@@ -46,7 +45,7 @@ func TestAnActiveKeySignsAnOldBatchAgainOnlyIfTheRecordHasIt(t *testing.T) {
 			return errors.Join(protobuf.Write(&sent, &protocol.Recorded{Statements: wire.AppendStatement(nil, &recorded)}), read(bufio.NewReader(&sent)))
 		}
 		receipt := promise.Receipt{Promise: c.signed, Batch: promise.Batch{Epoch: 3, FirstSequence: 7, Count: 1, Root: c.signed.Hash()}}
-		renewed := r.renew(new(signatures.Of(receipt.Batch, promise.Signature{1})))
+		renewed := r.renew(t.Context(), new(signatures.Of(receipt.Batch, promise.Signature{1})))
 		if (renewed != nil) != c.isRenewed {
 			t.Errorf("%s gets the signature %v", c.name, renewed)
 		} else if renewed != nil {

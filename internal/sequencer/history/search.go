@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"time"
 
@@ -24,43 +25,84 @@ const (
 	searchCores, searchBurst = 0.08, 8 * time.Second
 	// searchWait is how long a look-up waits for this replica to decide its promises, before its gateway tries another sequencer.
 	searchWait = 400 * time.Millisecond
+	// searchSilence is how long a transfer waits for its next answer. Its gateway has left by then.
+	searchSilence = time.Second
+	// searchStep is how many promises a search reads before it may let others go first.
+	searchStep = 4096
 )
 
-// serveSearches serves protocol.ReceiptsTransfer.
-func (s *Streamer) serveSearches(task *fairqueue.Task, searches []protocol.WantSequenced, w flushWriter) error {
+var errNoTurn = errors.New("these clients have used up their share of this sequencer's time for searches")
+
+// serveSearches serves protocol.ReceiptsTransfer. Each client's searches take turns of their own, and wait for no other's.
+func (s *Streamer) serveSearches(searches []protocol.WantSequenced, w flushWriter) error {
 	if len(searches) > protocol.MaxSearches {
 		return wire.ErrMalformed
 	}
 	var end promise.Sequence
+	var clients []uint64
+	byClient := map[uint64][]protocol.WantSequenced{}
 	for _, search := range searches {
 		end = max(end, search.End)
+		if byClient[search.Client] == nil {
+			clients = append(clients, search.Client)
+		}
+		byClient[search.Client] = append(byClient[search.Client], search)
 	}
 	released := s.awaitDecided(end)
 	deadline := time.Now().Add(verdictWait)
-	for _, search := range searches {
-		var found *protocol.FoundReceipt
-		if search.Sender != (common.Address{}) {
-			open := s.open.await(search, deadline)
-			task.Resume()
-			found = s.searchOpen(released, open, search)
-		} else if search.Renews {
-			task.Resume()
-			found = &protocol.FoundReceipt{IsPruned: true, Kept: s.renewer.renew(s.signer.Kept.Find(search.From))}
-		} else {
-			task.Resume()
-			if found = s.search(released, search); !found.IsSearched && search.End == search.From+1 {
-				found.Kept = s.signer.Kept.Find(search.From)
+	answers := make(chan *protocol.FoundReceipt, len(searches))
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	for _, client := range clients {
+		go func() {
+			ctx := fairqueue.With(ctx, s.searches.NewTask(fairqueue.Flow{Client: client}))
+			for _, search := range byClient[client] {
+				if ctx.Err() == nil {
+					answers <- s.answer(ctx, released, search, deadline)
+				}
 			}
-		}
-		if found.Kept != nil {
-			found.Signers = s.renewer.activeSigners()
-		}
-		task.Pause()
-		if err := cmp.Or(protobuf.Write(w, found), w.Flush()); err != nil {
-			return err
+		}()
+	}
+	for range searches {
+		select {
+		case found := <-answers:
+			if err := cmp.Or(protobuf.Write(w, found), w.Flush()); err != nil {
+				return err
+			}
+		case <-time.After(searchSilence):
+			return errNoTurn
 		}
 	}
 	return nil
+}
+
+// answer makes one search, in a turn of the task of ctx, unless ctx has ended by then. Until a deadline, it waits for a list of
+// open promises that is new enough.
+func (s *Streamer) answer(ctx context.Context, released Release, search protocol.WantSequenced, deadline time.Time) (found *protocol.FoundReceipt) {
+	var open *admission.OpenPromises
+	if search.Sender != (common.Address{}) {
+		open = s.open.await(search, deadline)
+	}
+	task := fairqueue.Of(ctx)
+	task.Resume()
+	defer task.Pause()
+	switch {
+	case ctx.Err() != nil:
+		return nil
+	case search.Sender != (common.Address{}):
+		found = s.searchOpen(released, open, search)
+	case search.Renews:
+		found = &protocol.FoundReceipt{IsPruned: true, Kept: s.renewer.renew(ctx, s.signer.Kept.Find(search.From))}
+	default:
+		if found = s.search(task, released, search); !found.IsSearched && search.End == search.From+1 {
+			found.Kept = s.signer.Kept.Find(search.From)
+		}
+	}
+	if found.Kept != nil {
+		found.Signers = s.renewer.activeSigners()
+	}
+	found.Client = search.Client
+	return found
 }
 
 // awaitDecided returns the decided promises once they reach end, or after searchWait.
@@ -76,7 +118,7 @@ func (s *Streamer) awaitDecided(end promise.Sequence) Release {
 	return latest.Release
 }
 
-func (s *Streamer) search(released Release, want protocol.WantSequenced) *protocol.FoundReceipt {
+func (s *Streamer) search(task *fairqueue.Task, released Release, want protocol.WantSequenced) *protocol.FoundReceipt {
 	var firsts []promise.Sequence
 	var err error
 	if want.End > released.Next || want.TxHash == (common.Hash{}) {
@@ -85,8 +127,9 @@ func (s *Streamer) search(released Release, want protocol.WantSequenced) *protoc
 	isOfEarlierLog := want.End <= released.Fence
 	for want.From = max(want.From, released.Fence); want.From < want.End && err == nil; {
 		var more []promise.Sequence
-		more, want.From, err = selectBatches(released.Archive, want, want.End)
+		more, want.From, err = selectBatches(released.Archive, want, min(want.End, want.From+searchStep))
 		firsts = append(firsts, more...)
+		task.Yield()
 	}
 	var batches []protocol.SequencedBatch
 	if err == nil {

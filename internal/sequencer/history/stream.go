@@ -47,6 +47,7 @@ type Streamer struct {
 	decided   atomic.Pointer[publishedRelease]
 	isServing atomic.Bool
 	open      openCopies
+	searches  *fairqueue.Scheduler
 	// signing lets the transfers to several gateways share one signature. A batch's first sequence number selects a lock.
 	signing [61]sync.Mutex
 }
@@ -66,21 +67,24 @@ func (s *Streamer) Publish(r Release) {
 
 // NewStreamer returns a streamer that serves the gateways of a transport.
 func NewStreamer(t *transport.Transport, signer *answer.Signer) *Streamer {
-	s := &Streamer{signer: signer}
-	s.renewer.signer, s.renewer.fetch = signer, t.Fetch
-	s.renewer.renewed = lru.NewCache[protocol.KeptSignature, protocol.KeptSignature](keptRenewals)
-	s.latest.Store(&publishedRelease{superseded: make(chan struct{})})
-	s.decided.Store(&publishedRelease{superseded: make(chan struct{})})
-	s.open.latest.Store(&openCopy{superseded: make(chan struct{})})
-	turns := fairqueue.NewScheduler(searchCores).WithBurst(searchBurst)
+	s := newStreamer(signer)
+	s.renewer.fetch = t.Fetch
 	offerGateways(t, protocol.ReceiptsTransfer, func(want protocol.WantReceipts, w io.Writer) error {
-		task := turns.NewTask(fairqueue.Flow{})
-		defer task.End()
-		return s.serveSearches(task, want.Searches, w.(flushWriter))
+		return s.serveSearches(want.Searches, w.(flushWriter))
 	})
 	offerGateways(t, protocol.SequencedTransfer, func(want protocol.WantSequenced, w io.Writer) error {
 		return s.serve(want, w.(flushWriter))
 	})
+	return s
+}
+
+func newStreamer(signer *answer.Signer) *Streamer {
+	s := &Streamer{signer: signer, searches: fairqueue.NewScheduler(searchCores).WithBurst(searchBurst)}
+	s.renewer.signer, s.renewer.fetches = signer, fairqueue.NewQueue(maxRecordFetches)
+	s.renewer.renewed = lru.NewCache[protocol.KeptSignature, protocol.KeptSignature](keptRenewals)
+	s.latest.Store(&publishedRelease{superseded: make(chan struct{})})
+	s.decided.Store(&publishedRelease{superseded: make(chan struct{})})
+	s.open.latest.Store(&openCopy{superseded: make(chan struct{})})
 	return s
 }
 
