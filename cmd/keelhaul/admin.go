@@ -86,17 +86,25 @@ func (c *replaceCmd) Run(parent *adminCmd) error {
 	if err != nil {
 		return err
 	}
+	network, err := config.Load(parent.configDir())
+	if err != nil {
+		return err
+	}
 	fmt.Printf("Make sure that the old %s is stopped for good: two processes must never share a name.\n", c.Name)
 	fmt.Printf("Copy the new %s to every host. Running nodes pick it up within a second.\n", config.TopologyFile)
 	if node.Role == config.ChainRole {
 		fmt.Printf("If the old disk can be read, copy %s's data directory first: only it has the older transactions.\n",
 			c.Name)
 	}
+	if devnet.HasEngine(network.Current(), node) {
+		fmt.Printf("Stop %s too, and copy its directory: only that has the older receipts and logs.\n", devnet.EngineName(c.Name))
+	}
 	if node.HTTPS {
 		fmt.Printf("If %s has a generated certificate, its clients and the other gateways need the new %s.\n", c.Name,
 			config.TrustFile)
 	}
 	printInstructions([]config.Node{node})
+	printEngineInstructions(network.Current(), network.Nodes, []config.Node{node})
 	return nil
 }
 

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/big"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -28,6 +27,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/internal/settlement"
@@ -326,7 +326,7 @@ func (f *gatewayFlags) gatewaysOf(network *config.Network) []string {
 
 // trustingGateways returns a context whose calls trust the certificates that keelhaul init has made for the gateways.
 func trustingGateways(ctx context.Context, network *config.Network) context.Context {
-	certificates, err := os.ReadFile(filepath.Join(network.Dir, config.TrustFile))
+	certificates, err := textfile.Read(filepath.Join(network.Dir, config.TrustFile))
 	if err != nil { // The file exists only if gateways serve TLS.
 		return ctx
 	}

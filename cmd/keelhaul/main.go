@@ -72,6 +72,7 @@ func main() {
 		os.Args = append(os.Args, "--help")
 	}
 	command := kong.Parse(new(cli), append(decimalNumbers(),
+		cleanPaths(),
 		kong.Name("keelhaul"),
 		kong.Description("A shared sequencer whose promises of inclusion are kept or paid for."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),

@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain/moving"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -38,7 +39,7 @@ func (f *importFlags) read(isEVM bool) (*moving.Import, error) {
 		return nil, err
 	}
 	defer file.Close()
-	dump, err := evm.ReadDump(file, f.StateRoot, func(accounts int) {
+	dump, err := evm.ReadDump(textfile.NewReader(file), f.StateRoot, func(accounts int) {
 		if accounts%200_000 == 0 {
 			fmt.Printf("Read %d accounts.\n", accounts)
 		}

@@ -16,6 +16,8 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/keelhaul/keelhaul/internal/chain/moving"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
@@ -82,6 +84,20 @@ func TestNoContractSeesItsBlockNumberGoBack(t *testing.T) {
 		flags.Number = &number
 		if brought, err := flags.read(true); err != nil || brought.Number != number {
 			t.Errorf("with --number %d, the import is %+v, %v", number, brought, err)
+		}
+	}
+}
+
+func TestADumpThatWindowsSavedIsImported(t *testing.T) {
+	flags := importOf(t, evm.ReadsTime)
+	flags.Timestamp = new(uint64(1))
+	dump, err := os.ReadFile(flags.Import)
+	rulestest.Must(t, err)
+	for _, saved := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		text, err := saved.NewEncoder().Bytes(dump)
+		rulestest.Must(t, errors.Join(err, os.WriteFile(flags.Import, text, 0o644)))
+		if _, err := flags.read(true); err != nil {
+			t.Errorf("in %s: %v", saved, err)
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 func init() { whole.Main(runtime.Simulation{}, runCommand) }
 
 func runCommand(ctx context.Context, arguments []string) error {
-	command, err := kong.Must(new(cli), decimalNumbers()...).Parse(arguments)
+	command, err := kong.Must(new(cli), append(decimalNumbers(), cleanPaths())...).Parse(arguments)
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -26,6 +25,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 )
 
 // maxAnswerBytes bounds how much of a node's answer is read.
@@ -109,7 +109,7 @@ func New(network *config.Network, timeout time.Duration) *Monitor {
 // certificates change as gateways are added and removed.
 func (m *Monitor) reloadTrustedCertificates() {
 	// The file exists only if gateways serve TLS.
-	trusted, _ := os.ReadFile(filepath.Join(m.network.Dir, config.TrustFile))
+	trusted, _ := textfile.Read(filepath.Join(m.network.Dir, config.TrustFile))
 	if m.client.Transport != nil && bytes.Equal(trusted, m.trusted) {
 		return
 	}

@@ -159,6 +159,10 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 	}
 	o.checkReleases()
 	o.checkTopologies(network, statuses)
+	if hosts := network.CurrentTopology().HostsWithoutZone(); len(hosts) > 0 {
+		o.quoted[len(o.Problems)] = config.TopologyFile
+		o.report("%s gives no zone for %s; list every host under [zones]", config.TopologyFile, strings.Join(hosts, ", "))
+	}
 	o.checkLists(nodes, statuses)
 	o.checkSigners(byRole[config.Sequencer], len((&config.Topology{Nodes: nodes}).Of(config.Sequencer)))
 	o.checkCertificates(network, now, statuses)

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 )
 
 // One certificate authority signs for the operator and for every node. Its key is kept with the operator's keys, and is
@@ -97,7 +99,7 @@ func (t *Topology) certificateOwners() []Node {
 type authorities []*x509.Certificate
 
 func (n *Network) readAuthorities() (authorities, error) {
-	text, err := os.ReadFile(filepath.Join(n.Dir, authorityFile))
+	text, err := textfile.Read(filepath.Join(n.Dir, authorityFile))
 	if err != nil {
 		return nil, fmt.Errorf("%w; copy it from where keelhaul init ran", err)
 	}
@@ -151,7 +153,7 @@ func (n *Network) issuerFor(role Role) (authority, error) {
 // readAuthority reads the key of one of the trusted authorities. Only the operator has it.
 func (n *Network) readAuthority(trusted authorities, kind string) (authority, error) {
 	path := filepath.Join(n.Dir, keyFile(OperatorName, kind))
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return authority{}, fmt.Errorf("%w; issue certificates where keelhaul init ran or, if that key is not there "+
 			"either, make a new one with keelhaul key authority", err)

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -11,6 +12,8 @@ import (
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 func rewrite(t *testing.T, n *Network, file, pattern, replacement string) {
@@ -79,6 +82,23 @@ func TestFilesThatWindowsSavedReadAsCleanOnes(t *testing.T) {
 		must(MoveNode(n.Dir, "oracle", "elsewhere", 0, 0))
 		if !strings.Contains(filesIn(n.Dir)[TopologyFile], "# Grüße\n") {
 			t.Errorf("in %s an edit has lost the comment", encoding)
+		}
+	}
+}
+
+func TestKeysCertificatesAndChainsThatWindowsSavedAreRead(t *testing.T) {
+	for _, encoding := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		n := smallNetwork(t)
+		must(0, os.WriteFile(filepath.Join(n.Dir, ChainsFile), []byte("{}"), 0o644))
+		for _, file := range append(must(filepath.Glob(filepath.Join(n.Dir, keysDir, "*"))), filepath.Join(n.Dir, ChainsFile), filepath.Join(n.Dir, authorityFile)) {
+			must(0, os.WriteFile(file, must(encoding.NewEncoder().Bytes(must(os.ReadFile(file)))), 0o600))
+		}
+		_, chainsErr := n.ReadChains(disk.OS)
+		_, keyErr := n.SigningKey(OperatorName)
+		_, identityErr := n.Identity(OperatorName)
+		_, issueErr := addGateway(n.Dir, "", "host", 0)
+		if err := errors.Join(chainsErr, keyErr, identityErr, issueErr); err != nil {
+			t.Errorf("in %s: %v", encoding, err)
 		}
 	}
 }

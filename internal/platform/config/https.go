@@ -16,6 +16,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 )
 
 // TrustFile holds the self-signed certificates of the nodes that serve TLS, for their clients to trust.
@@ -124,7 +126,7 @@ func (n *Network) renewHTTPS(node Node) error {
 // IsHiddenFromOpenSSL reports whether the TrustFile has another certificate with the same subject before this one.
 // Node.js and Python then reject it.
 func (n *Network) IsHiddenFromOpenSSL(c *x509.Certificate) bool {
-	text, _ := os.ReadFile(filepath.Join(n.Dir, TrustFile)) // A certificate from a public authority needs no such file.
+	text, _ := textfile.Read(filepath.Join(n.Dir, TrustFile)) // A certificate from a public authority needs no such file.
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		if first, err := x509.ParseCertificate(block.Bytes); err == nil && bytes.Equal(first.RawSubject, c.RawSubject) {
 			return !first.Equal(c)
@@ -152,7 +154,7 @@ func (n *Network) PublicTLS(node Node) (*tls.Config, error) {
 	}
 	certFile := keyFile(node.Name, "https.crt")
 	privateFile := keyFile(node.Name, "https.key")
-	cert, err := tls.LoadX509KeyPair(filepath.Join(n.Dir, certFile), filepath.Join(n.Dir, privateFile))
+	cert, err := loadKeyPair(filepath.Join(n.Dir, certFile), filepath.Join(n.Dir, privateFile))
 	if err != nil {
 		return nil, fmt.Errorf("%w; put a certificate chain for %s in %s and its key in %s, both as PEM",
 			err, node.HTTP, certFile, privateFile)

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -11,6 +12,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 )
 
 // revocationCheckInterval is how often the certificate of an open connection's peer is checked again.
@@ -44,10 +47,20 @@ func (n *Network) Identity(name string) (*Identity, error) {
 	return &Identity{network: n, name: name, readAt: time.Now(), latest: first}, nil
 }
 
+// loadKeyPair is tls.LoadX509KeyPair for files in any encoding that an editor saves.
+func loadKeyPair(certPath, keyPath string) (tls.Certificate, error) {
+	certificate, certErr := textfile.Read(certPath)
+	key, keyErr := textfile.Read(keyPath)
+	if err := cmp.Or(certErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
+}
+
 func (n *Network) readCredentials(name string) (*credentials, error) {
 	certPath := filepath.Join(n.Dir, keyFile(name, "crt"))
 	keyPath := filepath.Join(n.Dir, keyFile(name, "key"))
-	certificate, err := tls.LoadX509KeyPair(certPath, keyPath)
+	certificate, err := loadKeyPair(certPath, keyPath)
 	if err != nil {
 		return nil, fmt.Errorf("%s's certificate: %w; copy it from where keelhaul init ran", name, err)
 	}

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 )
 
 const (
@@ -254,7 +256,7 @@ func (t *Topology) freeAddress(host string, port, offset int) (string, error) {
 // trustedCertificatesExcept returns the content of TrustFile without the certificate of the named gateway.
 func (n *Network) trustedCertificatesExcept(name string) (kept []byte) {
 	// The file may be missing, because gateways with certificates from a public authority do not need it.
-	text, _ := os.ReadFile(filepath.Join(n.Dir, TrustFile))
+	text, _ := textfile.Read(filepath.Join(n.Dir, TrustFile))
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		certificate, err := x509.ParseCertificate(block.Bytes)
 		if err != nil || certificate.Subject.CommonName != name {

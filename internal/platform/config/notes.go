@@ -1,12 +1,10 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -15,7 +13,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
-	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 )
 
 // NotesFile holds the Notes in the operator's directory. No node reads it.
@@ -75,9 +72,6 @@ func (n *Network) ReadNotes(fsys disk.FS) (*Notes, error) {
 func (n *Network) readNote(fsys disk.FS, name string, into any) error {
 	path := filepath.Join(n.Dir, name)
 	text, err := readSmallFile(fsys, path)
-	if err == nil {
-		text, err = io.ReadAll(textfile.NewReader(bytes.NewReader(text)))
-	}
 	if err == nil {
 		err = json.Unmarshal(text, into)
 	}

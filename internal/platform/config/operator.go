@@ -11,6 +11,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 )
 
 // The record says who the operator is. So the files of the operator's later keys are named after their addresses, and a change
@@ -52,7 +54,7 @@ func (n *Network) OperatorKey(address common.Address) (*ecdsa.PrivateKey, error)
 
 // OperatorSigner returns what SetOperatorSigner has noted for an address, or "".
 func (n *Network) OperatorSigner(address common.Address) (string, error) {
-	text, err := os.ReadFile(n.remoteFile(address))
+	text, err := textfile.Read(n.remoteFile(address))
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", nil
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 )
 
 // NewSigners draws a signing key for each sequencer of a successor. It writes nothing, and returns the keys' files by
@@ -129,7 +130,7 @@ func readSmallFile(fsys disk.FS, path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(io.NewSectionReader(file, 0, maxBytes))
+	return io.ReadAll(textfile.NewReader(io.NewSectionReader(file, 0, maxBytes)))
 }
 
 // addressOfSigner returns the address of the key in a file. A keystore has that in the clear.

@@ -17,6 +17,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 )
 
 // These environment variables give the password for signing keys, or the path of a file that holds the password.
@@ -35,7 +36,7 @@ func readPassword() (string, error) {
 	if path == "" {
 		return os.Getenv(PasswordVariable), nil
 	}
-	text, err := os.ReadFile(path)
+	text, err := os.ReadFile(path) // A key is encrypted with these very bytes, a byte-order mark included.
 	text = bytes.TrimRight(text, "\r\n")
 	if len(text) == 0 {
 		return "", errors.Join(fmt.Errorf("set %s to a file that holds a password", PasswordFileVariable), err)
@@ -65,7 +66,7 @@ func (n *Network) SigningKey(name string) (*ecdsa.PrivateKey, error) {
 
 // ReadKeyFile returns the signing key in a file.
 func ReadKeyFile(path string) (*ecdsa.PrivateKey, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +89,7 @@ func (n *Network) SignersOf(name string) (signers []common.Address) {
 		if !strings.HasPrefix(entry.Name()+".", name+".signer.") {
 			continue
 		}
-		text, _ := os.ReadFile(filepath.Join(n.Dir, keysDir, entry.Name()))
+		text, _ := textfile.Read(filepath.Join(n.Dir, keysDir, entry.Name()))
 		if key, err := decodeSigner(text, password); err == nil {
 			signers = append(signers, crypto.PubkeyToAddress(key.PublicKey))
 		}
@@ -191,7 +192,7 @@ func (s *StoredSigner) Address() common.Address {
 }
 
 func (s *StoredSigner) read() signerSource {
-	text, _ := os.ReadFile(filepath.Join(s.network.Dir, keyFile(s.name, "signer")))
+	text, _ := textfile.Read(filepath.Join(s.network.Dir, keyFile(s.name, "signer")))
 	password, _ := readPassword()
 	return signerSource{string(text), password}
 }
@@ -218,7 +219,7 @@ func (n *Network) ReplaceSigningKey(name string) (common.Address, error) {
 	}
 	defer lock.Close()
 	path := filepath.Join(n.Dir, keyFile(name, "signer"))
-	old, err := os.ReadFile(path)
+	old, err := textfile.Read(path)
 	wasLost := errors.Is(err, fs.ErrNotExist)
 	if err != nil && !wasLost {
 		return common.Address{}, err

@@ -22,15 +22,27 @@ func (t *Topology) CheckZones() error {
 	return nil
 }
 
+// HostsWithoutZone returns the hosts that the zones omit, in order. A network without zones has none.
+func (t *Topology) HostsWithoutZone() (hosts []string) {
+	for _, n := range t.Nodes {
+		if len(t.Zones) > 0 && t.Zones[n.Host()] == "" {
+			hosts = append(hosts, n.Host())
+		}
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
+
 // zoneFaults returns the errors of CheckZones, by what they are about.
 func (t *Topology) zoneFaults() map[string]error {
 	faults, used := map[string]error{}, map[string]bool{}
 	for _, n := range t.Nodes {
 		if zone := t.Zones[n.Host()]; zone != "" {
 			used[zone] = true
-		} else if len(t.Zones) > 0 {
-			faults[" "+n.Host()] = fmt.Errorf("the host %s has no zone; name one with --zone", n.Host())
 		}
+	}
+	for _, host := range t.HostsWithoutZone() {
+		faults[" "+host] = fmt.Errorf("the host %s has no zone; name one with --zone", host)
 	}
 	if len(used) < 2 {
 		return faults

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -13,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/process"
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 )
 
 // trusted returns the network whose config.TrustFile this process trusts, which is nil until Trust.
@@ -27,7 +27,7 @@ func trustedCertificates() []byte {
 	if network == nil {
 		return nil
 	}
-	certificates, _ := os.ReadFile(filepath.Join(network.Dir, config.TrustFile)) // It exists only if any were generated.
+	certificates, _ := textfile.Read(filepath.Join(network.Dir, config.TrustFile)) // It exists only if any were generated.
 	return certificates
 }
 

@@ -124,10 +124,17 @@ func (n *Network) awaitService(ctx context.Context) error {
 		if limit.isOver(time.Now(), func() uint64 { return n.backlog(ctx) }) {
 			return fmt.Errorf("no service after %v: %w; see %s", startTimeout, waiting, LogFile(n.dir, "*"))
 		}
-		if !sleep(ctx, pollInterval) {
+		if limits := n.Config.Tuning.Limits; !sleep(ctx, pauseWithin(min(limits.AddressRate, limits.NodeRate))) {
 			return fmt.Errorf("%w while %w", ctx.Err(), waiting)
 		}
 	}
+}
+
+// pauseWithin returns the pause between two rounds of polls that leaves over half of an address's rate to others. A round asks a node
+// for up to two pages, at 20 units each.
+func pauseWithin(rate int64) time.Duration {
+	const unitsPerPause = 100
+	return max(pollInterval, unitsPerPause*time.Second/time.Duration(max(rate, 1)))
 }
 
 // A startLimit is the time for which awaitService waits.
@@ -215,7 +222,7 @@ func (n *Network) monitor(ctx context.Context) {
 		for _, m := range n.members() {
 			_ = n.postFault(ctx, m) // tried again in the next round
 		}
-		if !sleep(ctx, 2*pollInterval) {
+		if !sleep(ctx, 2*pauseWithin(n.Config.Tuning.Limits.NodeRate)) {
 			return
 		}
 	}
