@@ -38,7 +38,6 @@ const (
 type pager struct {
 	api.Events
 	store   *recordstore.Store
-	task    *fairqueue.Task
 	from    *quantity // points to the cursor's position, Next.From
 	bytes   int       // the estimated size of the page so far
 	scanned int       // how many events have been examined, whether or not they passed the filter
@@ -124,7 +123,6 @@ func (q *Service) eventsPage(
 	age := time.Since(head.Published)
 	page := &pager{
 		store:     q.blocks,
-		task:      fairqueue.Of(ctx),
 		selected:  selected,
 		withState: q.store.WithState,
 		Events:    api.Events{SettlementBlock: quantity(head.Height), AgeMs: quantity(age.Milliseconds())},
@@ -135,9 +133,9 @@ func (q *Service) eventsPage(
 	var err error
 	switch topic {
 	case "promises":
-		err = page.fill(uint64(head.Recorded), page.addPromises)
+		err = page.fill(ctx, uint64(head.Recorded), page.addPromises)
 	case "verdicts":
-		err = page.fill(head.Height, page.addVerdicts)
+		err = page.fill(ctx, head.Height, page.addVerdicts)
 	default:
 		err = refusal.Malformed.Because(`the topic is "promises" or "verdicts"`)
 	}
@@ -145,15 +143,16 @@ func (q *Service) eventsPage(
 }
 
 // fill calls add, which moves the cursor on, until the page is full or the cursor has passed last.
-func (p *pager) fill(last uint64, add func() error) (err error) {
+func (p *pager) fill(ctx context.Context, last uint64, add func() error) (err error) {
 	if p.Next.From == nil {
 		p.Next.From = new(quantity(last + 1))
 	}
 	p.from = p.Next.From
 	*p.from = max(*p.from, 1)
 	for err == nil && uint64(*p.from) <= last && !p.full() {
-		p.task.Yield()
-		err = add()
+		if err = yield(ctx); err == nil {
+			err = add()
+		}
 	}
 	p.More = uint64(*p.from) <= last
 	return err

@@ -183,7 +183,7 @@ func (h history) promisesAt(place finder.Place, isWanted func(*promise.Promise) 
 	switch place.Part() {
 	case finder.Verdicts:
 	case finder.Claims:
-		b, err := h.blocks.Block(place.Block())
+		b, err := h.blocks.SharedBlock(place.Block())
 		if err != nil {
 			return nil, err
 		}
@@ -252,7 +252,9 @@ func (h history) newestPromise(ctx context.Context, txHash common.Hash, requestI
 			return nil, err
 		}
 		consider(promises, place.Block())
-		fairqueue.Of(ctx).Yield()
+		if err := yield(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if n := len(unsearched); n > 0 && newest == nil && h.blocks.IsLost(unsearched) {
 		first, unsearched = unsearched[n-1].Last+1, nil // The gap will stay, so the record counts as pruned up to its end.

@@ -71,7 +71,7 @@ func (q *Service) blockOrGenesis(number uint64) (*record.Block, error) {
 	if number == 0 {
 		return record.Genesis(q.genesis), nil
 	}
-	return q.blocks.Block(number)
+	return q.blocks.SharedBlock(number)
 }
 
 // describeBlock returns the fields of a block, without its lists.
@@ -103,7 +103,9 @@ func (q *Service) renderBlock(ctx context.Context, b *record.Block, asked *page)
 	}
 	text = append(text[:len(text)-len("}")], `,"rollupBlocks":[`...)
 	for i := range b.Rollups {
-		fairqueue.Of(ctx).Yield()
+		if err := yield(ctx); err != nil {
+			return nil, err
+		}
 		if i > 0 {
 			text = append(text, ',')
 		}

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/recordstore"
@@ -82,6 +84,14 @@ func (q *Service) answer(read func(*rules.State) (any, error)) (result any, err 
 		return err
 	})
 	return result, err
+}
+
+// yield lets other calls go first, between two steps of a long one. It fails once the client has left.
+func yield(ctx context.Context) error {
+	if fairqueue.Of(ctx).Yield(); ctx.Err() != nil {
+		return refusal.Unavailable.Because("the caller has left")
+	}
+	return nil
 }
 
 // answerIfCurrent is answer for a question whose answer a later block may change.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/record/finder"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
@@ -19,8 +18,9 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A page of a statement has about statementBytes of rows, from at most statementPlaces places.
-const statementBytes, statementPlaces = 512 << 10, 1024
+// A page of a statement has about statementBytes of rows, from at most statementPlaces places. At most statementBlocks of those
+// have claims, for which a whole block is read.
+const statementBytes, statementPlaces, statementBlocks = 512 << 10, 1024, 8
 
 // inheritedPlace is where a successor's statement lists the promises that its predecessor has left open, before their penalties.
 var inheritedPlace = finder.At(1, finder.Claims)
@@ -141,7 +141,7 @@ func (h history) appendRows(
 		at.ToBlock > 0 && h.inherited()[finder.OfAddress(account)] != nil {
 		places = slices.Insert(places, i, inheritedPlace)
 	}
-	separator := ""
+	separator, blocks := "", 0
 	for _, place := range places {
 		rows, err := h.rowsAt(place, account, uint64(at.ToBlock))
 		if err != nil {
@@ -156,7 +156,14 @@ func (h history) appendRows(
 			}
 			text, separator = append(append(text, separator...), rows[at.Skip]...), ","
 		}
-		fairqueue.Of(ctx).Yield()
+		if place.Part() == finder.Claims {
+			if blocks++; blocks == statementBlocks {
+				return text, &at, nil
+			}
+		}
+		if err := yield(ctx); err != nil {
+			return nil, nil, err
+		}
 	}
 	if !isLastPage {
 		return text, &at, nil

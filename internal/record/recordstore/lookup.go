@@ -30,6 +30,27 @@ func (s *Store) Block(number uint64) (*record.Block, error) {
 	return record.Decode(encoded)
 }
 
+// A client reads a busy block in dozens of pages, so the last few such blocks stay decoded.
+const largeBlockBytes, keptLargeBlocks = 256 << 10, 2
+
+// SharedBlock is Block for a query, which need not read the disk again for each page. The caller must not change the block.
+func (s *Store) SharedBlock(number uint64) (*record.Block, error) {
+	var kept *record.Block
+	s.mu.RLock()
+	if idx, err := s.index(number); err == nil {
+		kept, _ = s.largeBlocks.Get(idx.hash)
+	}
+	s.mu.RUnlock()
+	if kept != nil {
+		return kept, nil
+	}
+	b, err := s.Block(number)
+	if err == nil && len(b.Bytes) >= largeBlockBytes {
+		s.largeBlocks.Add(b.Hash, b)
+	}
+	return b, err
+}
+
 // Encoded returns a block's bytes without checking them. record.Decode checks them.
 func (s *Store) Encoded(number uint64) ([]byte, error) {
 	s.mu.RLock()

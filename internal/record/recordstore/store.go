@@ -46,6 +46,8 @@ type Store struct {
 	// largeVerdicts has the verdicts of the last few large blocks that were asked for, by their hashes.
 	largeVerdicts *lru.Cache[common.Hash, *record.BlockVerdicts]
 	decoding      singleflight.Group
+	// largeBlocks is the same for SharedBlock.
+	largeBlocks *lru.Cache[common.Hash, *record.Block]
 
 	mu          sync.RWMutex
 	first, last uint64                         // the range of the retained blocks, holes included
@@ -68,6 +70,7 @@ func Open(dir string, options disk.Options) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{log: log, largeVerdicts: lru.NewCache[common.Hash, *record.BlockVerdicts](keptLargeVerdicts)}
+	s.largeBlocks = lru.NewCache[common.Hash, *record.Block](keptLargeBlocks)
 	if log.First() == 0 && !options.ReadOnly {
 		err = log.Reset(1)
 	}
