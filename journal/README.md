@@ -230,6 +230,7 @@ A few terms recur:
 - [sequenced.md](sequenced.md): Followers sign and serve the stream of promises, and the leader only says how far they may.
 - [pruned-index.md](pruned-index.md): Chains and members index pruned transactions, and fill their gaps from each other.
 - [resolver.md](resolver.md): One resolver in the gateway says whether a request was paid, and says no only with proof.
+- [cost-of-each-read.md](cost-of-each-read.md): What each read costs at two loads, and what bounds it.
 - [finding-promises.md](finding-promises.md): Oracles index hashes and addresses in sorted files, and leaders keep their
   signatures.
 - [limits.md](limits.md): A connection over its rate is slowed, and an address or key is refused. overload.md replaced

@@ -9,3 +9,5 @@
   claim. It is not `lost`, since only `pruned` and `unknown` make the clients of release 6 claim the receipt.
 - **Cost:** A predecessor's promise that was never recorded is `pruned` too, until it is claimed. No rule of the record changes.
 - **Test:** `TestAPromiseThatALostBlockHasHonoredIsNotUnknown`
+- **The judge:** The simulation of whole nodes took `unknown` for a right answer here. It now takes `pruned` in exactly its place,
+  and fails on `unknown`. A verdict that was once given must still stay.

@@ -1356,5 +1356,14 @@ The command removes the last three from a bug that is no longer open.
 | 4850 | [Load is shed while a starved leader makes way](4850-a-starved-leader-sheds-load.md) | partly fixed |
 | 4900 | [A gateway's stop could cut off the longest call](4900-a-stop-cuts-off-the-longest-call.md) | fixed |
 | 4901 | [One flipped bit in an engine's `genesis.json` kept its chain down](4901-a-bit-in-an-engines-genesis-keeps-its-chain-down.md) | fixed |
+| 4920 | [One address within its rate makes other clients' look-ups fail](4920-one-address-makes-other-look-ups-fail.md) | fixed |
+| 4921 | [A receipt that a lost block had honored reads `unknown` in the successor](4921-a-lost-verdict-reads-unknown.md) | fixed |
+| 4922 | [A dump, a key or a certificate that Windows has saved is refused](4922-files-from-windows-are-refused.md) | fixed |
+| 4923 | [`admin replace` forgets the engine of an EVM chain](4923-replace-forgets-the-engine.md) | fixed |
+| 4924 | [`leave --out` fails for an absolute path with a trailing slash](4924-a-trailing-slash-fails-leave.md) | fixed |
+| 4925 | [`status` is green although the zones omit hosts](4925-zones-that-omit-a-host.md) | fixed |
+| 4926 | [`keelhaul up` never gets ready with a low `address_rate`](4926-up-uses-up-a-low-rate.md) | fixed |
+| 4927 | [Long queries of the record run on after their client has left](4927-queries-outlive-their-clients.md) | fixed |
+| 4928 | [Each page of a settlement block decodes the whole block](4928-each-page-decodes-a-whole-block.md) | fixed |
 
 <!-- end of generated -->

@@ -167,7 +167,7 @@ func (s *State) Verdict(sequence promise.Sequence, hash common.Hash, history His
 	}
 	if succession := s.genesis.Succession; succession != nil && sequence < succession.FirstSequence {
 		// A lost block may have judged it. Clients of every release claim their receipt after this reason.
-		return nil, refusal.Pruned.Because("this network has inherited no verdict on its predecessor's promise %d; claim the receipt", sequence)
+		return nil, refusal.Pruned.Saying("this network has inherited no verdict on its predecessor's promise %d; claim the receipt", sequence)
 	}
 	p, recordedAt, err := history.Statement(sequence)
 	if p == nil || p.Hash() != hash {

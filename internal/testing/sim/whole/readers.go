@@ -79,7 +79,8 @@ func (r *readers) lookUp(n *node, url string, result any, method string, params 
 	err := call(url, result, method, params...)
 	isOwed := slices.Contains(r.nodes, n) && (n.Role != config.ChainRole || n.chainID() != r.leavingID) &&
 		(n.Role != config.Settlement || slices.Contains(r.rosters[len(r.rosters)-1].nodes, n))
-	isPruned := r.prunes && refusalIn(err).Reason == "pruned"
+	mayBePruned := r.prunes || method == "keelhaul_getVerdict" && r.isOfPredecessor(promise.Sequence(params[0].(hexutil.Uint64)))
+	isPruned := mayBePruned && refusalIn(err).Reason == "pruned"
 	// Damage is found only when it is read, and the read then gets an error (G24). readEverything judges what stays lost.
 	mayMeetDamage := (refusalIn(err).Reason == "unavailable" && r.hasDamagedDisks) || isBeyondRepair(err)
 	if refusalIn(err).Reason == "lost" {
@@ -215,10 +216,20 @@ func (r *readers) chainBlock(n *node, number any) (block *chainBlock, err error)
 	return block, nil
 }
 
+func (r *readers) isOfPredecessor(sequence promise.Sequence) bool {
+	return r.Genesis.Succession != nil && sequence < r.Genesis.Succession.FirstSequence
+}
+
 func (r *readers) verdict(n *node, p *promise.Promise) (v verdict, err error) {
 	question := fmt.Sprintf("the verdict on promise %d, %s,", p.Sequence, p.Hash())
 	_, wasJudged := r.judge.facts[question]
+	isInherited := r.isOfPredecessor(p.Sequence)
 	err = r.lookUp(n, n.URL(), &v, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash())
+	if isInherited && v.Status == "unknown" {
+		r.judge.violate(rightVerdict, "%s calls its predecessor's promise %d unknown", n, p.Sequence)
+	} else if isInherited && !r.prunes && refusalIn(err).Reason == "pruned" {
+		v.Status, err = "not inherited", nil // That is no verdict, and so may never follow one.
+	}
 	if err == nil && (wasJudged || v.isJudged()) {
 		r.judge.witness(oneHistory, n.Name, question, v)
 	}
