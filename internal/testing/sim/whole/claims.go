@@ -10,6 +10,19 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// claimGreedily claims a request's receipts, kept or not, and does not wait. The judges of the ledger and of the surety see if it gains anything.
+func (u *users) claimGreedily(r *request) {
+	for _, held := range r.receipts {
+		url := u.anyGateway().URL()
+		go func() {
+			err := call(url, nil, "keelhaul_claim", held.Receipt)
+			if u.judge.counts["greedy claims"]++; refusalIn(err).Reason == "invalid_receipt" {
+				u.judge.violate(rightVerdict, "the claim of promise %d got: %v", held.Promise.Sequence, err)
+			}
+		}()
+	}
+}
+
 // claimedPromises returns the promises that the record has by a claim, such as a gateway's after an override.
 func (w *world) claimedPromises() (claimed []*promise.Promise) {
 	member := w.of(config.Settlement)[0]

@@ -37,6 +37,8 @@ func (u *users) payOnTerms(sender *user, legs nodes) {
 		_ = u.send(u.hijack(r), u.anyGateway()) // send judges the answer.
 	}
 	u.sendUntilDecided(r)
+	u.claimGreedily(r) // That is before its statement.
+	u.claimGreedily(anyOf(u.requests...))
 }
 
 // quote reports whether the network has quoted a request, and so holds bindings. The users cause no demand.
