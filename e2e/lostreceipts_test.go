@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -8,16 +10,19 @@ import (
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/gateway/unrecorded"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
-// TestAWalletIsPaidForAPromiseThatAnOverrideHasLost destroys every copy of a payment and of its statement. Nobody holds its receipt.
+// TestAWalletIsPaidForAPromiseThatAnOverrideHasLost destroys every copy of a payment and of its statement. Nobody holds its receipt,
+// and its gateway is killed before the override.
 // Guarantees: G33.
 func TestAWalletIsPaidForAPromiseThatAnOverrideHasLost(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) { g.Chains, g.SlotMs = g.Chains[:2], 500 }})
-	g := connect(t, network.Config.Of(config.Gateway)[0].URL())
+	gateway := network.Config.Of(config.Gateway)[0]
+	g := connect(t, gateway.URL())
 	kept := g.promise(t, bundle(g.newAccount().nextTx(ferrow)))
 	g.checkHonored(t, kept)
 
@@ -33,6 +38,11 @@ func TestAWalletIsPaidForAPromiseThatAnOverrideHasLost(t *testing.T) {
 	call[common.Hash](t, g.url+"/chain/ferrow", "eth_sendRawTransaction", bundle(alice.nextTx(ferrow)).Txs[0])
 	stop("wipe", "sequencers")
 	stop("wipe", "ferrow")
+	harness.Eventually(t, "the gateway has saved the receipt", func() error {
+		_, err := os.Stat(filepath.Join(devnet.DataDir(network.Dir, gateway.Name), unrecorded.FileName))
+		return err
+	})
+	stop("kill", gateway.Name)
 	for _, start := range starts {
 		start()
 	}

@@ -1,6 +1,6 @@
 // Package gateway serves Keelhaul's clients. A gateway holds the clients' connections, checks their transactions,
-// recovers the senders from the signatures, and forwards the requests to the leading sequencer. A gateway stores
-// nothing on its disk, so any number of gateways can run.
+// recovers the senders from the signatures, and forwards the requests to the leading sequencer. A gateway needs
+// no stored state, so any number of gateways can run.
 //
 // # Invariants
 //

@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gateway/pipeline"
 	"github.com/keelhaul/keelhaul/internal/gateway/sequenced"
 	"github.com/keelhaul/keelhaul/internal/gateway/unrecorded"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -66,7 +67,7 @@ func newGateway(n *node.Node) *gateway {
 		senderLimits: ratelimit.NewSenders(n.Net.Tuning.Limits.SenderRate),
 		sockets:      jsonrpc.NewSockets(),
 		feed:         sequenced.New(n.Transport),
-		unrecorded:   unrecorded.New(),
+		unrecorded:   unrecorded.New(disk.OS, n.DataDir),
 	}
 	g.wallets = ethrpc.NewEndpoints(n.Net, g)
 	g.history = g.newHistory()
@@ -90,7 +91,7 @@ func (g *gateway) Receive(now time.Time, from string, message any) {
 		g.slots.note(now, heartbeat.Slots, g.node.Net.Tuning.Cutoff)
 		g.feed.NoteNext(now, heartbeat.NextSequence)
 		g.pipeline.Hear(now, heartbeat)
-		g.unrecorded.Hear(heartbeat)
+		g.unrecorded.Hear(now, heartbeat)
 	} else if isHeartbeat && heartbeat.HandsOver {
 		g.pipeline.NoteHandOver(now)
 	}

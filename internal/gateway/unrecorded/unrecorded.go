@@ -1,12 +1,13 @@
 // Package unrecorded claims the receipts that a gateway has given, and whose statements an override may have lost. A plain wallet
 // holds no receipt, so nobody else could claim its penalty.
 //
-// A Keeper holds each receipt until the leader says that the record has its statement. It has no disk, and nothing waits for it.
+// A Keeper holds each receipt until the leader says that the record has its statement. Nothing waits for it.
 package unrecorded
 
 import (
 	"context"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -24,8 +26,8 @@ const (
 	maxKept = 1 << 18
 	// claimsAtOnce is a sixteenth of the actions that a settlement block takes.
 	claimsAtOnce = 256
-	// retryPause follows a round of claims of which some got no answer.
-	retryPause = time.Second
+	// pause follows a round of claims that was empty, or of which some got no answer.
+	pause = time.Second
 )
 
 // An Answer is the part of the leader's answer from which a receipt can be built. It shares that message's memory.
@@ -43,12 +45,21 @@ type Keeper struct {
 	kept  [][]Answer
 	count int
 	// lost has the answers that are to be claimed, oldest first.
-	lost    []Answer
-	hasLost chan struct{}
+	lost []Answer
+	// heardAt is the time of the last heartbeat, and hasNews is set if Keep has been called since the last save.
+	heardAt time.Time
+	hasNews bool
+
+	fsys disk.FS
+	path string
+	// savedUpTo is the highest sequence number in the file, or 0. It belongs to Run.
+	savedUpTo promise.Sequence
 }
 
-// New returns a Keeper that holds nothing.
-func New() *Keeper { return &Keeper{hasLost: make(chan struct{}, 1)} }
+// New returns a Keeper that holds nothing, and has its file in a directory.
+func New(fsys disk.FS, dir string) *Keeper {
+	return &Keeper{fsys: fsys, path: filepath.Join(dir, FileName)}
+}
 
 // Keep takes over some answers.
 func (k *Keeper) Keep(answers []Answer) {
@@ -57,7 +68,7 @@ func (k *Keeper) Keep(answers []Answer) {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.kept, k.count = append(k.kept, answers), k.count+len(answers)
+	k.kept, k.count, k.hasNews = append(k.kept, answers), k.count+len(answers), true
 	for k.count > maxKept {
 		k.dropOldest()
 	}
@@ -69,10 +80,11 @@ func (k *Keeper) dropOldest() {
 }
 
 // Hear takes the leader's heartbeat. It forgets the receipts whose statements are recorded, and has those of earlier logs claimed.
-func (k *Keeper) Hear(leader *protocol.Heartbeat) {
+func (k *Keeper) Hear(now time.Time, leader *protocol.Heartbeat) {
 	isUnrecorded := func(a Answer) bool { return a.Sequence >= leader.Fence && a.Sequence > leader.Recorded }
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.heardAt = now
 	for len(k.kept) > 0 && !slices.ContainsFunc(k.kept[0], isUnrecorded) {
 		for _, a := range k.kept[0] {
 			if a.Sequence < leader.Fence && len(k.lost) < maxKept {
@@ -81,35 +93,26 @@ func (k *Keeper) Hear(leader *protocol.Heartbeat) {
 		}
 		k.dropOldest()
 	}
-	if len(k.lost) > 0 {
-		select {
-		case k.hasLost <- struct{}{}:
-		default:
-		}
-	}
 }
 
-// Run claims the lost receipts until ctx ends, and repeats each claim until settlement has decided it.
+// Run claims the lost receipts until ctx ends, and repeats each claim until settlement has decided it. It also keeps the file.
 func (k *Keeper) Run(ctx context.Context, log *slog.Logger, claim func(context.Context, *Answer) error) {
 	for {
+		round := k.takeLost()
+		undecided := claimAll(ctx, log, round, claim)
+		k.mu.Lock()
+		k.lost = slices.Insert(k.lost, 0, undecided...)
+		k.mu.Unlock()
+		if err := k.updateFile(); err != nil {
+			log.Warn("cannot save the last receipts; keep this gateway running until the sequencers serve", "err", err)
+		}
+		if len(round) > 0 && len(undecided) == 0 {
+			continue
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-k.hasLost:
-		}
-		for round := k.takeLost(); len(round) > 0; round = k.takeLost() {
-			undecided := claimAll(ctx, log, round, claim)
-			if len(undecided) == 0 {
-				continue
-			}
-			k.mu.Lock()
-			k.lost = append(undecided, k.lost...)
-			k.mu.Unlock()
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(retryPause):
-			}
+		case <-time.After(pause):
 		}
 	}
 }

@@ -11,13 +11,15 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 func keep(k *Keeper, sequences ...promise.Sequence) {
 	var answers []Answer
+	batch := &protocol.SignedBatch{Batch: promise.Batch{FirstSequence: sequences[0]}}
 	for _, sequence := range sequences {
-		answers = append(answers, Answer{Sequence: sequence})
+		answers = append(answers, Answer{Sequence: sequence, Statement: []byte{byte(sequence)}, Batch: batch})
 	}
 	k.Keep(answers)
 }
@@ -41,18 +43,18 @@ func succeed(promise.Sequence, int) error { return nil }
 
 func TestOnlyTheReceiptsThatAnOverrideMayHaveLostAreClaimed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		k := New()
+		k := New(memfs.New(), "/")
 		keep(k, 1, 2)
 		keep(k, 3, 4)
-		k.Hear(&protocol.Heartbeat{Recorded: 2})
-		k.Hear(&protocol.Heartbeat{}) // A leader of release 6 says nothing.
+		k.Hear(time.Now(), &protocol.Heartbeat{Recorded: 2})
+		k.Hear(time.Now(), &protocol.Heartbeat{}) // A leader of release 6 says nothing.
 		if claims := claimsOf(t, k, succeed); len(claims) > 0 {
 			t.Fatalf("without an override, the claims are %v", claims)
 		}
 		keep(k, 1000)
 		keep(k, 5) // The old leader's last answer comes late.
-		k.Hear(&protocol.Heartbeat{Fence: 1000, Recorded: 999})
-		k.Hear(&protocol.Heartbeat{Fence: 1000, Recorded: 1000})
+		k.Hear(time.Now(), &protocol.Heartbeat{Fence: 1000, Recorded: 999})
+		k.Hear(time.Now(), &protocol.Heartbeat{Fence: 1000, Recorded: 1000})
 		claims := claimsOf(t, k, func(sequence promise.Sequence, earlier int) error {
 			switch {
 			case sequence == 3 && earlier < 2:
@@ -69,12 +71,37 @@ func TestOnlyTheReceiptsThatAnOverrideMayHaveLostAreClaimed(t *testing.T) {
 }
 
 func TestAFullKeeperForgetsItsOldestReceipts(t *testing.T) {
-	k := New()
+	k := New(memfs.New(), "/")
 	for sequence := range promise.Sequence(maxKept + 10) {
 		keep(k, sequence)
 	}
-	k.Hear(&protocol.Heartbeat{Fence: 2 * maxKept})
+	k.Hear(time.Now(), &protocol.Heartbeat{Fence: 2 * maxKept})
 	if round := k.takeLost(); len(k.lost)+len(round) != maxKept || k.lost[0].Sequence != 10 || round[len(round)-1].Sequence != maxKept+9 {
 		t.Errorf("%d receipts wait from %d on, and the first round has %d", len(k.lost), k.lost[0].Sequence, len(round))
 	}
+}
+
+func TestReceiptsOutliveTheGatewayUntilTheyAreClaimed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := memfs.New()
+		k := New(fsys, "/")
+		keep(k, 1)
+		keep(k, 2, 3)
+		k.Hear(time.Now(), &protocol.Heartbeat{Recorded: 1})
+		claimsOf(t, k, succeed) // The leader is silent meanwhile.
+		for _, want := range []map[promise.Sequence]int{{2: 1, 3: 1}, {}} {
+			fsys = fsys.Restart()
+			k = New(fsys, "/")
+			if err := k.Load(); err != nil {
+				t.Fatal(err)
+			}
+			if len(want) > 0 && (k.count != 2 || k.kept[0][1].Statement[0] != 3 || k.kept[0][1].Batch.Batch.FirstSequence != 2) {
+				t.Fatalf("the file has %+v", k.kept)
+			}
+			k.Hear(time.Now(), &protocol.Heartbeat{Fence: 1000})
+			if claims := claimsOf(t, k, succeed); !maps.Equal(claims, want) {
+				t.Errorf("after a restart the claims are %v, want %v", claims, want)
+			}
+		}
+	})
 }

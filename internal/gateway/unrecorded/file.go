@@ -1,0 +1,97 @@
+package unrecorded
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/protobuf"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// An override may come long after the sequencers were lost, and the gateway may restart meanwhile. So a Keeper saves what it holds
+// once no leader has been heard for a while. It writes nothing while the network serves, but to empty that file again.
+
+// FileName is that of the file, in a gateway's data directory.
+const FileName = "unrecorded-receipts"
+
+// saveAfter is longer than a failover, and than a restart of the sequencers, which may share the disk.
+const saveAfter = 5 * time.Second
+
+// savedFile is the file's format.
+type savedFile struct {
+	Batches []savedBatch `pb:"1"`
+}
+
+type savedBatch struct {
+	Batch     promise.Batch     `pb:"1"`
+	Tree      []byte            `pb:"2"`
+	Signature promise.Signature `pb:"3"`
+	Promises  []savedPromise    `pb:"4"`
+}
+
+type savedPromise struct {
+	Sequence  promise.Sequence `pb:"1"`
+	Statement []byte           `pb:"2"`
+	Proof     []common.Hash    `pb:"3"`
+}
+
+// Load takes over the receipts that an earlier process has saved. It must precede Keep and Run.
+func (k *Keeper) Load() error {
+	var file savedFile
+	err := disk.ReadFileOn(k.fsys, k.path, func(in *bufio.Reader) error {
+		encoded, err := io.ReadAll(in)
+		return errors.Join(err, protobuf.Decode(encoded, &file))
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, saved := range file.Batches {
+		batch := &protocol.SignedBatch{Batch: saved.Batch, Tree: saved.Tree, Signature: saved.Signature}
+		var answers []Answer
+		for _, p := range saved.Promises {
+			answers, k.savedUpTo = append(answers, Answer{p.Sequence, p.Statement, p.Proof, batch}), max(k.savedUpTo, p.Sequence)
+		}
+		k.Keep(answers)
+	}
+	k.hasNews = false
+	return nil
+}
+
+// updateFile saves the receipts if they are in danger, and empties the file once none of its receipts is left.
+func (k *Keeper) updateFile() error {
+	k.mu.Lock()
+	saves := k.hasNews && time.Since(k.heardAt) >= saveAfter
+	isSettled := k.savedUpTo > 0 && len(k.lost) == 0 && (len(k.kept) == 0 || k.kept[0][0].Sequence > k.savedUpTo)
+	var held [][]Answer
+	if saves {
+		held, k.hasNews = append([][]Answer{slices.Clone(k.lost)}, k.kept...), false
+	}
+	k.mu.Unlock()
+	if !saves && !isSettled {
+		return nil
+	}
+	var file savedFile
+	var last *protocol.SignedBatch
+	k.savedUpTo = 0
+	for _, a := range slices.Concat(held...) {
+		if a.Batch != last {
+			last, file.Batches = a.Batch, append(file.Batches, savedBatch{Batch: a.Batch.Batch, Tree: a.Batch.Tree, Signature: a.Batch.Signature})
+		}
+		batch := &file.Batches[len(file.Batches)-1]
+		batch.Promises, k.savedUpTo = append(batch.Promises, savedPromise{a.Sequence, a.Statement, a.Proof}), max(k.savedUpTo, a.Sequence)
+	}
+	return disk.WriteFileOn(k.fsys, k.path, func(out io.Writer) error {
+		_, err := out.Write(protobuf.Encode(&file))
+		return err
+	})
+}
