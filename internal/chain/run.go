@@ -56,8 +56,11 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 	p.publish()
 	p.registerMetrics(n)
 	n.Status, n.Leaving = p.status, p.prepareToStop
-	n.Prepare = store.SavingAttestations(p.prepare, func(from string, status any) {
-		n.Post(func(now time.Time) { p.Receive(now, from, status) })
+	n.Prepare = store.SavingAttestations(p.prepare, func(from string, status any, fsync time.Duration) {
+		n.Post(func(now time.Time) {
+			p.NoteFsync(fsync)
+			p.Receive(now, from, status)
+		})
 	})
 	n.FollowTopology(p.FollowTopology)
 	runEngine := p.attachEngine(client)

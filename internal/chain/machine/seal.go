@@ -133,9 +133,11 @@ func (c *Chain) hasCaughtUp(now time.Time) bool {
 type settlementPace struct {
 	heardAt    time.Time // when the last status came
 	heardSince time.Time // since when statuses have come without a break of listeningTime
-	// lag is how long before heardAt the latest question was asked that has an answer. Each status waits for an fsync.
-	lag   time.Duration
-	marks []dueMark // one for each height of the last gracesForTwin grace periods, oldest first
+	// lag is how long before heardAt the latest question was asked that has an answer, and diskLag the part of that which the
+	// status has waited for an fsync.
+	lag, diskLag time.Duration
+	lastFsync    time.Duration // see Chain.NoteFsync
+	marks        []dueMark     // one for each height of the last gracesForTwin grace periods, oldest first
 }
 
 // A dueMark says that a block was due by a settlement height.
@@ -144,12 +146,13 @@ type dueMark struct {
 	height uint64
 }
 
-// note takes the mark of a status that has just come. A wait as long as the last one is a slow disk's, and no break.
+// note takes the mark of a status that has just come. A wait as long as the last one's fsync is no break.
 func (p *settlementPace) note(now, askedAt time.Time, mark dueMark, grace uint64) {
-	if !p.hears(now.Add(-min(p.lag, longestSteadyLag))) {
+	if !p.hears(now.Add(-min(p.diskLag, longestSteadyLag))) {
 		p.heardSince = now
 	}
 	p.heardAt, p.lag = now, max(0, now.Sub(askedAt))
+	p.diskLag = min(p.lag, p.lastFsync)
 	if n := len(p.marks); n > 0 && p.marks[n-1].height == mark.height {
 		p.marks = p.marks[:n-1]
 	}
@@ -159,12 +162,15 @@ func (p *settlementPace) note(now, askedAt time.Time, mark dueMark, grace uint64
 	}
 }
 
-// blocksLost returns how many settlement blocks the lag costs. A slow node pays it four times: the last status is that old, the
-// next one is as far off, and the sealed block and its index need an fsync each. The usual spare blocks cover a part of that.
+// blocksLost returns how many settlement blocks the lag costs. The last status is that old. A slow disk costs three more fsyncs: one
+// until the next status, and one each for the sealed block and its index. The usual spare blocks cover a part of those.
 func (p *settlementPace) blocksLost(g *genesis.Genesis) uint64 {
-	lagMs := p.lag.Milliseconds()
-	return uint64(max(lagMs, 4*lagMs-(mostSpareBlocks-finalityBlocks)*g.SettlementBlockMs) / g.SettlementBlockMs)
+	forDiskMs := max(0, 3*p.diskLag.Milliseconds()-(mostSpareBlocks-finalityBlocks)*g.SettlementBlockMs)
+	return uint64((p.lag.Milliseconds() + forDiskMs) / g.SettlementBlockMs)
 }
+
+// NoteFsync says how long the disk took to save the attestation of the statuses that follow.
+func (c *Chain) NoteFsync(took time.Duration) { c.finality.pace.lastFsync = took }
 
 // dueSince returns the last block that has been due for that many settlement blocks, or 0.
 func (p *settlementPace) dueSince(blocks uint64) promise.BlockNumber {

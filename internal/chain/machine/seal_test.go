@@ -135,6 +135,7 @@ func TestAChainWithASlowDiskStopsWaitingInTimeForItsFsyncs(t *testing.T) {
 			for r.sealed() == 0 {
 				askedAt := r.Now
 				r.Run(fsync)
+				r.NoteFsync(fsync)
 				r.deliverStatusOf(askedAt, uint64(askedAt.Sub(GenesisTime).Seconds()))
 			}
 			if postedAt := r.Now.Add(2 * fsync).Sub(GenesisTime); postedAt >= heldDeadline*time.Second {
@@ -153,6 +154,21 @@ func (r *rig) deliverStatusOf(askedAt time.Time, height uint64) {
 		Height: height, AskedMs: uint64(askedAt.UnixMilli()), Chains: []protocol.ChainFinality{{FinalHash: r.state.Block(0).Hash}},
 	})
 	r.Run(Tick)
+}
+
+// Guarantees: G22.
+func TestASlowLinkToSettlementIsNoSlowDisk(t *testing.T) {
+	const lag = 2500 * time.Millisecond
+	withAndWithoutATwin(t, func(t *testing.T, r *rig) {
+		for r.Run(lag); r.sealed() == 0; r.Run(StatusInterval) {
+			askedAt := r.Now.Add(-lag)
+			r.NoteFsync(time.Millisecond)
+			r.deliverStatusOf(askedAt, uint64(askedAt.Sub(GenesisTime).Seconds()))
+		}
+		if waited := r.Now.Sub(GenesisTime) - Slot; waited < 25*time.Second || waited > 27*time.Second {
+			t.Errorf("the block has waited for %v", waited)
+		}
+	})
 }
 
 func TestALateAnswerOfAPausedSettlementIsNoSlowDisk(t *testing.T) {

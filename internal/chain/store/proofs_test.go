@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	. "github.com/keelhaul/keelhaul/internal/chain/chaintest"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -18,7 +19,7 @@ func TestAChainSavesItsAttestationBeforeItShowsAFinalBlock(t *testing.T) {
 		return &protocol.SettlementStatus{Height: height, Attestation: &protocol.Attestation{Height: height}}
 	}
 	var onDisk, synced uint64
-	receive := d.SavingAttestations(func(_ string, others []any) []any { return others }, func(string, any) {
+	receive := d.SavingAttestations(func(_ string, others []any) []any { return others }, func(string, any, time.Duration) {
 		if a := loadProof[protocol.Attestation](r.dir, "attestation").newest.Load(); a != nil && d.attestation.durable != nil {
 			onDisk, synced = a.Height, d.attestation.durable.Height
 		}
@@ -42,7 +43,7 @@ func TestAMembersMessagesDoNotWaitForTheFsyncOfAnAttestation(t *testing.T) {
 	_, d := newPrunableStore(t)
 	defer d.log.Close()
 	var heights []uint64
-	receive := d.SavingAttestations(func(_ string, others []any) []any { return others }, func(_ string, status any) {
+	receive := d.SavingAttestations(func(_ string, others []any) []any { return others }, func(_ string, status any, _ time.Duration) {
 		heights = append(heights, status.(*protocol.SettlementStatus).Height)
 	})
 	d.attestation.mutex.Lock() // as during an fsync

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
@@ -16,7 +17,7 @@ const maxHeldStatuses = 32
 // heldStatuses wait for the next fsync of the attestation.
 type heldStatuses struct {
 	wake    chan struct{}
-	deliver func(from string, status any)
+	deliver func(from string, status any, fsync time.Duration)
 
 	mu   sync.Mutex
 	list []heldStatus // oldest first
@@ -28,8 +29,10 @@ type heldStatus struct {
 }
 
 // SavingAttestations takes the statuses out of a peer's messages, and passes the others to prepare. deliver gets each status once
-// its attestation is durable. Call this before Start.
-func (d *Store) SavingAttestations(prepare func(string, []any) []any, deliver func(from string, status any)) func(string, []any) []any {
+// its attestation is durable, with the time that this took. Call this before Start.
+func (d *Store) SavingAttestations(
+	prepare func(string, []any) []any, deliver func(from string, status any, fsync time.Duration),
+) func(string, []any) []any {
 	d.statuses.deliver = deliver
 	return func(from string, messages []any) []any {
 		return prepare(from, slices.DeleteFunc(messages, func(message any) bool { return d.holdIfStatus(from, message) }))
@@ -64,11 +67,13 @@ func (d *Store) releaseStatuses() error {
 	list := held.list
 	held.list = nil
 	held.mu.Unlock()
+	began := time.Now()
 	if err := d.attestation.save(); err != nil {
 		return err
 	}
+	took := time.Since(began)
 	for _, status := range list {
-		held.deliver(status.from, status.message)
+		held.deliver(status.from, status.message, took)
 	}
 	return nil
 }
