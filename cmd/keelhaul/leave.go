@@ -152,7 +152,7 @@ func (c *leaveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("%s has the state of %s after its block %d, and ends with block %d, %s. To go on alone, run:\n"+
-		"  geth --dev --dev.period 2 --state.scheme hash --history.logs.disable --datadir %[1]s\n", c.Out, c.Name, left.Last, left.Head.Number, left.Head.Hash)
+		"  geth --dev --dev.period 2 --state.scheme hash --history.logs.disable --history.transactions 0 --datadir %[1]s\n", c.Out, c.Name, left.Last, left.Head.Number, left.Head.Hash)
 	fmt.Printf("Its fees go to %s, whose key is in the directory keystore there, without a password.\n", left.FeeRecipient)
 	if left.First > 1 {
 		fmt.Printf("It has blocks, receipts and logs only from block %d on. An archive node's directory may give earlier ones, as may any "+

@@ -227,10 +227,15 @@ func (n *tally) goOnAlone(out string) string {
 	address := harness.FreeAddress(t)
 	host, port, _ := net.SplitHostPort(address)
 	geth := harness.Command(t, gethtest.Program(t, gethtest.Stock), "--dev", "--dev.period", "1", "--datadir", out,
-		"--history.logs.disable", "--http", "--http.addr", host, "--http.port", port, "--ipcdisable", "--pcscdpath", "", "--verbosity", "1")
+		"--history.logs.disable", "--history.transactions", "0", "--http", "--http.addr", host, "--http.port", port, "--ipcdisable", "--pcscdpath", "", "--verbosity", "1")
 	geth.Stderr = t.Output()
 	must(t, geth.Start())
-	t.Cleanup(func() { _ = geth.Wait() }) // The test's end interrupts it.
+	t.Cleanup(func() { // The test's end interrupts it.
+		const afterPanic = 2
+		if _ = geth.Wait(); geth.ProcessState.ExitCode() == afterPanic {
+			t.Error("stock geth has panicked as it stopped, before it had saved its state")
+		}
+	})
 	call := func(result any, method string, params ...any) error {
 		return jsonrpc.Call(t.Context(), "http://"+address, result, method, params...)
 	}

@@ -1353,6 +1353,7 @@ The command removes the last three from a bug that is no longer open.
 | 4815 | [Each cut from settlement starts a twin's wait for a page anew](4815-each-cut-starts-a-twins-wait-anew.md) | fixed |
 | 4816 | [Traces and searches of logs fill the library's caches with whole blocks](4816-traces-and-searches-fill-the-librarys-caches.md) | fixed |
 | 4818 | [A client can make the book sum all open promises every few seconds](4818-a-client-makes-the-book-sum-all-promises.md) | fixed |
+| 4819 | [After `leave`, stock geth panics as it stops, and loses transactions](4819-stock-geth-panics-after-leave.md) | fixed |
 | 4850 | [Load is shed while a starved leader makes way](4850-a-starved-leader-sheds-load.md) | partly fixed |
 | 4900 | [A gateway's stop could cut off the longest call](4900-a-stop-cuts-off-the-longest-call.md) | fixed |
 | 4901 | [One flipped bit in an engine's `genesis.json` kept its chain down](4901-a-bit-in-an-engines-genesis-keeps-its-chain-down.md) | fixed |

@@ -14,12 +14,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 )
 
-// devEpoch is how far apart the blocks are that geth --dev calls finalized. It makes no block unless it has the last of those.
-const devEpoch = 32
+// blocksForGeth is how many blocks before its head stock geth needs whole. As it stops, it reads the one that far back, and panics
+// before it has saved its state if that is missing. With --dev it also needs the last that it calls finalized, which is nearer.
+const blocksForGeth = 127
 
 // SealFarewell gives the engine of a chain that leaves all blocks up to its last, and then one in which the filler burns its ether,
 // and which shares the last fees. The filler's key is public, and only the sequencers have kept anybody from spending that.
-// The Engine is of no use afterwards.
+// Empty blocks follow if the engine has too few for stock geth. The Engine is of no use afterwards.
 func (e *Engine) SealFarewell(ctx context.Context, last blockstore.ID) (BlockID, error) {
 	defer e.seals.close()
 	if err := e.catchUp(ctx, last); err != nil {
@@ -46,7 +47,7 @@ func (e *Engine) SealFarewell(ctx context.Context, last blockstore.ID) (BlockID,
 		if err = e.seals.call(ctx, e.Client, engineapi.MethodSeal, order, new(engineapi.Sealed)); err == nil {
 			head, err = e.Client.BlockAt(ctx, "latest")
 		}
-		if finalized := order.Number / devEpoch * devEpoch; err == nil && (finalized == 0 || finalized >= kept.Blocks) {
+		if err == nil && (kept.Blocks <= 1 || order.Number >= kept.Blocks+blocksForGeth) {
 			return head, nil
 		}
 		next := &engineapi.Order{Parent: head.Hash, Extra: order.Extra}
