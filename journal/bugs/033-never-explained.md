@@ -4,7 +4,7 @@
 - **Found by:** reading the journal and the documents
 - **Kind:** broken promise
 - **Known issue:** In long runs on separate machines, promises twice broke for no known cause, and a follower once
-  stayed behind for two minutes. Neither recurred in an hour at 100,000 a second, at whose end memory and disks still grew slowly with the accounts (G18, G42).
+  stayed behind for two minutes. Neither recurred in an hour at 100,000 a second, nor in an audited one at 40,000 (G18).
 - **No test:** No way to cause it is known.
 - **How it showed:** A hand-over refused 16,343 requests. 3,636 promises broke 3 s after a one-way partition had healed,
   578 broke with no fault, and a follower was behind for 123 s.
