@@ -40,6 +40,9 @@ func (c *userWithdrawCmd) Run(ctx context.Context) error {
 	}
 	if !c.JSON {
 		fmt.Printf("The withdrawal of %s ether from %s has nonce %d, and is the transaction %s.\n", inEther(w.Amount), chain, w.Nonce, w.TxHash)
+		if w.Receipt != nil {
+			fmt.Printf("To be paid if its promise breaks, give this receipt to keelhaul verdict --wait:\n%s\n", w.Receipt.AppendJSON(nil))
+		}
 	}
 	if w.Status != client.WithdrawalCredited {
 		rest := new(big.Int).Sub(w.Amount, w.Credited)

@@ -137,7 +137,7 @@ func expectCallsCharged(t *testing.T, url string) {
 			patience, want = 200*time.Millisecond, context.DeadlineExceeded.Error()
 		}
 		if name == "eth_chainId" || name == "eth_blockNumber" {
-			params = "null" // Without parameters, these may overdraw the rate.
+			params = "null" // Without parameters, these only slow their connection.
 		}
 		if answer := s.call(patience, url, name, params); !strings.Contains(answer, want) {
 			t.Errorf("beyond its client's rate, %s at %s gets %.200s", name, url, answer)

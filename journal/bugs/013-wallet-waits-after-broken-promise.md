@@ -1,7 +1,9 @@
 # 13. A wallet waits for ever after its promise broke
 
-- **State:** limit
+- **State:** partly fixed
 - **Found by:** reading the journal and the documents
+- **Kind:** missed answer
+- **Known issue:** After a wallet's promise breaks, its receipt stays null, and ethers' `wait` can go on until its timeout.
 - **How it showed:** The transaction's receipt stays null, and nothing says why.
 - **Cause:** A chain drops a late leg, and nobody sends the transaction again.
 - **Fix:** `eth_sendRawTransactionSync` notices the broken promise, asks for a new one, and fails with the reason if
@@ -23,5 +25,6 @@
   promised, so the patch was dropped. That is no proof that no fix exists. The book could keep a wallet's missed
   transaction and its nonce, as a mempool does, and never call it `missed`. That changes G11, and was not built.
 - **Test:** `TestSyncReturnsThePromiseThatWasKept` and `TestALookUpSaysThatAPromiseBroke`, which fail without the fix.
-- **Limit:** The rest lies in ethers. Its `wait` ends only with a receipt, a replacement or a timeout, so it waits for any transaction
-  that a node has dropped, on Ethereum too. A cancellation by the nonce is such a replacement.
+  `TestAWalletThatPollsOnlyItsReceiptGetsOneAfterABrokenPromise` is expected to fail.
+- **Still open:** ethers waits for any transaction that a node has dropped, on Ethereum too. But Keelhaul need not drop it, so this is no limit.
+  The fix that is left changes the book, the verdict's words and G11 together.

@@ -1,7 +1,10 @@
 # 1333. A request for the next block only was executed in a later one
 
-- **State:** limit
+- **State:** partly fixed
 - **Found by:** an independent check
+- **Kind:** wrong answer
+- **Known issue:** A request that reaches its gateway within 1 s before a cut-off, and the leader after it, counts `maxBlocksAhead` from
+  the block after. A `max` in `blocks`, which both clients name, is exact (G49).
 - **How it showed:** While a chain restarted, a bundle with `maxBlocksAhead: 1` was held for 2.7 s, and promised a block
   late.
 - **Cause:** The book counted from its own first sight of the request, whatever time it had spent in a hold, a failover
@@ -22,8 +25,7 @@
 - **An allowance that grows only in a failover** cannot end it. Requests are as late behind a leader that is merely slow, before any
   failover. With 300 ms, a leader that became 80 ms distant refused 11 of 49,842 requests in four such faults, and with 1 s none of about as many.
   Behind one that is stopped 90% of the time, they wait for most of a second. G58 allows no refusal there.
-- **Limit:** `maxBlocksAhead` names no block and no time. Take two runs. In one, a client sends the request just after a cut-off. In the
-  other, it sends it before, and its own link delays it. Every node gets the same bytes at the same times, and so gives the same block.
-  That is the next one in the first run, and a later one in the second. To refuse both would refuse every such request. So any
-  implementation counts from some arrival after the call, and can only choose which. The gateway's would refuse whatever is under way at
-  a cut-off, against G30 to G32 and G58. Both clients name an exact `max`, and anyone else can.
+- **Still open:** No node can count from the client's call, since a late call and a slow link give it the same bytes at the same time. That
+  says nothing of the arrival at the gateway. To count from there and refuse nothing, the leader must close a block only once each gateway has sent
+  what came before the cut-off. That was not built: it changes the path of every request, and must bound the wait for a slow gateway, after
+  which G58 and G49 conflict again. The last case of `TestARequestThatIsNotHeldCountsFromItsArrival` is expected to fail.

@@ -22,3 +22,5 @@
 
   The paid tips would also cost wallets money. With [a patch](../sync-timeout-and-rewards.patch) that gave them for every form, one transaction that
   had bought a penalty with 50 gwei made that the median, while 0 was enough. An error, or no rewards, would leave `cast` without a fee, or with 1 wei.
+- **Reviewed:** An independent review called this a choice, and named that patch as its fix. The patch's timeout is in. Its rewards are the attempt
+  above: `cast` would offer 1 wei after ten empty blocks, which is refused, or 50 gwei where 0 is enough. So the proof holds against it.

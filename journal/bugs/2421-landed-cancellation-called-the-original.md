@@ -9,5 +9,6 @@
 - **Fix:** The first given transaction with a nonce is the original, and so is a later one with the same recipient, value and data.
   Any other is the `replacement` if it does what this call asks for, and otherwise `other`.
 - **Cost:** The order of the given transactions now matters. A repeat without the earlier transactions still cannot know them, and
-  says `other`, or `mixed` or `replacement` if it happens to sign the same ones. None of those says that an original has landed.
+  says `other`, or `mixed` or `replacement` if it happens to sign the same ones. None of those says that an original has landed, and `other` is true:
+  nothing in a cancellation's bytes tells which process has signed it.
 - **Test:** Three cases of `promise/testdata/replacements.json`, which both clients play.

@@ -14,3 +14,6 @@
   result of an arbitrary program. A wallet cannot vouch that the address has a key, and `latest` would give wrong answers.
 - **Test:** `TestANewSendersNonceWaitsForNoExecution`, `TestAPipelineAsksAnEVMChainForTheNonceOfASender`,
   `TestATransferBetweenKeysIsEstimatedWithoutAnExecution`, and one in `sdk/test/options.test.ts`.
+- **Reviewed:** An independent review proposed to fall back to the book's nonce. That gives 0 for a contract which a promised leg creates, against G11,
+  exactly when nobody can check it. It would also serve few wallets: their next call is an estimate, and one for an unused recipient or
+  with data needs the same execution. A wrong answer is worse than `unavailable`, so the fallback was not taken.

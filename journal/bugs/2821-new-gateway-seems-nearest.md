@@ -5,5 +5,6 @@
 - **How it showed:** Only in the test. For 1.2 s a distant gateway seemed the nearest, so clients could leave a better one for it, or go back
   to it too soon.
 - **Cause:** The leader forgets a gateway after 200 ms of silence, and a floor is zero until it has four samples.
-- **Fix:** Until then the leader names the plain round trip. It still names 0 in the heartbeats before the gateway's first answer.
-- **Test:** `TestADistantGatewayDoesNotSeemNearAfterItsStartOrAPause`, which fails without the fix.
+- **Fix:** Until then the leader names the plain round trip. Before the gateway's first answer it names 0, and the gateway tells clients nothing.
+- **Test:** `TestADistantGatewayDoesNotSeemNearAfterItsStartOrAPause`, which fails without the fix, and
+  `TestAGatewayTellsNoRoundTripBeforeTheLeaderHasMeasuredOne`.

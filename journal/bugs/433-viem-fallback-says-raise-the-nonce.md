@@ -24,3 +24,7 @@
 - **Limit:** viem reports "already known" as `NonceTooLowError`, and advises a higher nonce. Without `keelhaulTransport`, and with its `fallback`
   transport, or a proxy that retries, that can be the only answer for a payment that is made. If the error's `details`
   say "already known", do not sign the payment again.
+- **Reviewed:** An independent review proposed that the SDK's transport return the hash for "already known" on a retry. Take two runs in which the
+  first answer is lost. In one it was the hash. In the other it was "already known", since another wallet client of the key had made an equal payment
+  with that nonce. The transport sees the same in both, and the hash in the second run is bug 60: two payments confirmed, one made. So it throws
+  `AlreadySentError` with the hash, which is true of both. No report has been sent to viem.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
@@ -259,11 +260,33 @@ func TestOnlyAPaymentWhoseRecipientAPromisedLegMayCreateWaitsForIt(t *testing.T)
 	}
 }
 
+func TestLogsUpToPendingStartAtNoBlockBeyondIt(t *testing.T) {
+	r := newGethReadsRig(t)
+	r.sealCreations("00")
+	var running sync.WaitGroup
+	running.Go(func() { r.engine.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	outlook := r.Outlook()
+	r.engine.Follow(outlook)
+	Want(t, "error", r.engine.AwaitPending(t.Context(), outlook.Cursor), nil)
+	logsFrom := func(block hexutil.Uint64) jsonObject { return jsonObject{"fromBlock": block, "toBlock": "pending"} }
+	var logs []any
+	Want(t, "the error from the open block", r.call(&logs, "eth_getLogs", logsFrom(2)), nil)
+	Want(t, "the next is malformed", errors.Is(r.call(&logs, "eth_getLogs", logsFrom(3)), refusal.Malformed), true)
+	params := jsonrpc.Params{}
+	for _, param := range []any{apitypes.Promised{Open: 3}, "eth_getLogs", []any{logsFrom(3)}} {
+		encoded, _ := json.Marshal(param)
+		params = append(params, encoded)
+	}
+	Want(t, "the logs of a block that a gateway calls open", fmt.Sprint(r.methods["keelhaul_atPending"](t.Context(), params)), "[] <nil>")
+}
+
 func TestAnAccessListTellsHowItsCallFails(t *testing.T) {
 	r := newGethReadsRig(t)
 	for code, failure := range map[string]string{"0xfe": "invalid opcode: INVALID", "0x5b5f56": "out of gas", "0x5f5ffd": "execution reverted"} {
 		var list struct{ Error string }
-		Want(t, "error", r.call(&list, "eth_createAccessList", jsonObject{"from": Alice.Address, "data": code}), nil)
+		// With the default gas, the traced loop would race the time limit of a read.
+		Want(t, "error", r.call(&list, "eth_createAccessList", jsonObject{"from": Alice.Address, "data": code, "gas": "0x186a0"}), nil)
 		Want(t, "the failure of "+code, list.Error, failure)
 	}
 }

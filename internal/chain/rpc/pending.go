@@ -122,6 +122,9 @@ func (r *gethReads) logsThroughPending(ctx context.Context, f *logFilter) (any, 
 		from = latest
 	case first.name == "":
 		from = first.number
+		if err := r.checkBegun(ctx, from, latest); err != nil {
+			return nil, err
+		}
 	default:
 		if from, err = r.resolveShown(ctx, first); err != nil {
 			return nil, err
@@ -147,6 +150,20 @@ func (r *gethReads) logsThroughPending(ctx context.Context, f *logFilter) (any, 
 	var later []json.RawMessage
 	err = json.Unmarshal(encoded, &later)
 	return append(found, later...), err
+}
+
+// checkBegun refuses a range that starts after the newest block which has a leg, or which a send would get.
+func (r *gethReads) checkBegun(ctx context.Context, from, latest promise.BlockNumber) error {
+	promised, _ := ctx.Value(promisedKey{}).(apitypes.Promised)
+	newest := max(latest+1, promised.Block, promised.Open)
+	if from <= newest {
+		return nil
+	}
+	var held promise.BlockNumber
+	if err := r.readState(ctx, func(s *machine.State) { held = s.Cursor().Block }); err != nil || from <= held {
+		return err
+	}
+	return errReversedRange(from, max(newest, held))
 }
 
 // results answers keelhaul_getResults(legs), with an apitypes.EarlyResult for each.

@@ -117,6 +117,8 @@ type endpoint struct {
 	pollTimeout time.Duration
 	// headerPolls lets the calls that wait for the same block share one polling loop.
 	headerPolls singleflight.Group
+	// numberReads does the same for sharedBlockNumber.
+	numberReads singleflight.Group
 	filters     api.FilterTable
 	holder      string // stands for this endpoint in a Filter.Holder
 	// startRestoring starts restoreFilters, once.
@@ -200,7 +202,7 @@ func (e *endpoint) server() *jsonrpc.Server {
 				return e.backend.SendBundle(ctx, params)
 			},
 		},
-		Companions:   map[string]bool{"eth_blockNumber": true, "eth_chainId": true},
+		Companions:   jsonrpc.Methods{"eth_blockNumber": e.patiently(e.sharedBlockNumber), "eth_chainId": methods["eth_chainId"]},
 		Polls:        pacedPolls,
 		Unrepeatable: api.ChangesFilter,
 		ParamBytes:   api.TakesABundle,

@@ -22,9 +22,11 @@ const (
 	// pollPause and maxPollPause bound the time between two attempts of a poll, which is an eighth of its age. So the
 	// polls that gather in a long outage do not take the processor from all other calls.
 	pollPause, maxPollPause = 500 * time.Millisecond, 4 * time.Second
+	// sharedReadGap is how long sharedBlockNumber gathers calls, so that any flood costs a chain 100 reads a second.
+	sharedReadGap = 10 * time.Millisecond
 )
 
-// pacedPolls are the polls that wait for their client's rate limit. eth_blockNumber may overdraw that limit instead.
+// pacedPolls are the polls that wait for their client's rate limit. Beyond it, eth_blockNumber is sharedBlockNumber.
 var pacedPolls = map[string]time.Duration{
 	"eth_getTransactionByHash": pollTimeout, "eth_getTransactionReceipt": pollTimeout,
 	"eth_subscribe": pollTimeout, "eth_unsubscribe": pollTimeout,
@@ -85,4 +87,24 @@ func (e *endpoint) patiently(method jsonrpc.Method) jsonrpc.Method {
 // isOutage reports whether a poll has failed because a node that it needs cannot answer now.
 func isOutage(err error) bool {
 	return errors.Is(err, refusal.Unavailable) || errors.Is(err, refusal.Overloaded)
+}
+
+// sharedBlockNumber is eth_blockNumber for clients beyond their rate limit. Their calls share one read, which begins after
+// the last of them has come, so no answer is stale.
+func (e *endpoint) sharedBlockNumber(ctx context.Context, _ jsonrpc.Params) (number any, err error) {
+	defer ratelimit.Of(ctx).BeginLongWait(stallDelay)()
+	read := e.numberReads.DoChan("", func() (any, error) {
+		time.Sleep(sharedReadGap)
+		e.numberReads.Forget("")
+		return e.relay(context.Background(), "eth_blockNumber", nil)
+	})
+	fairqueue.Wait(ctx, func() {
+		select {
+		case result := <-read:
+			number, err = result.Val, result.Err
+		case <-ctx.Done():
+			err = e.errSilent()
+		}
+	})
+	return number, err
 }

@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -50,6 +51,7 @@ type readRig struct {
 	// isCatchingUp makes the chain refuse eth_blockNumber.
 	isCatchingUp atomic.Bool
 	refusedReads atomic.Int64
+	numberReads  atomic.Int64
 	// spentNonces makes the leader refuse every request as nonce_too_low.
 	spentNonces atomic.Bool
 	// openLeg is optional. It is the hash of a transaction that the chain holds for a block far ahead.
@@ -85,6 +87,7 @@ func newReadRig(t *testing.T) *readRig {
 				r.refusedReads.Add(1)
 				return nil, refusal.Unavailable
 			}
+			r.numberReads.Add(1)
 			return hexutil.Uint64(r.latest.Load()), nil
 		},
 		"eth_getTransactionReceipt": answer(func() any { return nil }),
@@ -410,30 +413,43 @@ func TestASendAtOneGatewayIsNotDeniedByTheRateLimitOfAnother(t *testing.T) {
 	if err := jsonrpc.Call(t.Context(), first, nil, "eth_sendRawTransaction", sign(r.chainID, 0, 21_000)); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, 277, func() error {
-		for range 1000 {
-			if err := jsonrpc.Call(t.Context(), second, nil, "eth_blockNumber"); errors.Is(err, refusal.RateLimited) {
-				return errors.New("ethers would report rate_limited for a transaction that has a promise")
-			}
+	for block := range uint64(20) {
+		r.latest.Store(block)
+		var number, chainID hexutil.Uint64
+		err := errors.Join(jsonrpc.Call(t.Context(), second, &number, "eth_blockNumber"), jsonrpc.Call(t.Context(), second, &chainID, "eth_chainId"))
+		if err != nil || uint64(number) != block || uint64(chainID) != r.chainID {
+			t.Fatalf("at block %d, the reads that go with a send gave %d and %d: %v", block, number, chainID, err)
 		}
-		return nil
-	})
+	}
 }
 
-func TestTheRateLimitRefusesASendBeforeTheReadsThatGoWithIt(t *testing.T) {
-	url := newReadRig(t).serveWithRate(t)
-	isLimited := func(method string) bool {
-		return errors.Is(jsonrpc.Call(t.Context(), url, nil, method), refusal.RateLimited)
+func TestAFloodOfBlockNumbersSharesItsReadsAndBuysNoOtherCall(t *testing.T) {
+	const calls = 1000
+	r := newReadRig(t)
+	url := r.serveWithRate(t)
+	r.latest.Store(7)
+	flood := func(method string) string {
+		batch := strings.Repeat(`,{"jsonrpc":"2.0","id":1,"method":"`+method+`"}`, calls)
+		response, err := http.Post(url, "application/json", strings.NewReader("["+batch[1:]+"]"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		answers, err := io.ReadAll(response.Body)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(answers)
 	}
-	for !isLimited("eth_accounts") {
+	flood("eth_accounts") // This spends the rate of 1,000 s.
+	if got := strings.Count(flood("eth_blockNumber"), `"result":"0x7"`); got != calls {
+		t.Errorf("%d calls got the block number", got)
 	}
-	if isLimited("eth_chainId") {
-		t.Error("a read that goes with a send is refused as soon as other calls are")
+	if reads := r.numberReads.Load(); reads > calls/2 {
+		t.Errorf("the chain was read %d times", reads)
 	}
-	for !isLimited("eth_blockNumber") {
-	}
-	if !isLimited("eth_sendRawTransaction") {
-		t.Error("a send passes after its read was refused")
+	if err := jsonrpc.Call(t.Context(), url, nil, "eth_sendRawTransaction", sign(r.chainID, 0, 21_000)); !errors.Is(err, refusal.RateLimited) {
+		t.Errorf("a send got %v", err)
 	}
 }
 
@@ -503,6 +519,26 @@ func TestALookUpSaysThatAPromiseBroke(t *testing.T) {
 	if !errors.Is(err, refusal.PromiseBroken) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestAWalletThatPollsOnlyItsReceiptGetsOneAfterABrokenPromise(t *testing.T) {
+	r := newReadRig(t)
+	r.dropsLegs.Store(true)
+	var hash common.Hash
+	if err := jsonrpc.Call(t.Context(), r.url, &hash, "eth_sendRawTransaction", sign(r.chainID, 0, 21_000)); err != nil {
+		t.Fatal(err)
+	}
+	if err := jsonrpc.Call(t.Context(), r.url, nil, "eth_getTransactionByHash", hash); !errors.Is(err, refusal.PromiseBroken) {
+		t.Fatalf("the look-up got %v", err)
+	}
+	knownbug.Expect(t, 13, func() error {
+		var receipt any
+		err := jsonrpc.Call(t.Context(), r.url, &receipt, "eth_getTransactionReceipt", hash)
+		if err == nil && receipt == nil && r.requests.Load() == 1 {
+			return errors.New("the receipt is null, and the transaction is not on its way to another block")
+		}
+		return nil
+	})
 }
 
 func TestAReadOfAPastAccountMayTakeLongerThanOthers(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -69,6 +70,7 @@ func TestARequestThatIsNotHeldCountsFromItsArrival(t *testing.T) {
 	if err := errors.Join(countsFrom(1001, 5), countsFrom(1000, 6), countsFrom(1, 6)); err != nil {
 		t.Error(err)
 	}
+	knownbug.Expect(t, 1333, func() error { return countsFrom(500, 5) })
 }
 
 func TestTheQueueHeedsTheBacklogThatAHeartbeatGrants(t *testing.T) {

@@ -152,7 +152,7 @@ func (d *dispatcher) parse(parser *fastjson.Parser, text []byte) (m *message, he
 }
 
 // charge counts a message against the client's rate limit. If the client is over the limit, all the calls of the
-// message are refused before any work is done, except the Server's Companions while the client may overdraw. The
+// message are refused before any work is done, except the Server's Companions, which slow their connection. The
 // Server's Polls are charged later, by paced, unless the message is charged for its size.
 func (d *dispatcher) charge(m *message, units int) {
 	m.client = d.client
@@ -169,13 +169,13 @@ func (d *dispatcher) charge(m *message, units int) {
 	}
 	for i := range m.calls {
 		c := &m.calls[i]
-		isCompanion := d.server.Companions[string(c.method)] && len(c.params) == 0
 		switch {
 		case c.pollWait > 0:
-		case !isCompanion:
+		case d.server.Companions[string(c.method)] != nil && len(c.params) == 0:
+			c.isBeyondRate = true
+			d.client.ChargeMistake()
+		default:
 			c.err = refusal.RateLimited
-		case !d.client.Overdraw(1):
-			c.err = refusal.RateLimited.Because("a transaction that was sent along with this call may have a promise")
 		}
 	}
 }

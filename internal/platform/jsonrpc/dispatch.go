@@ -240,6 +240,9 @@ func (d *dispatcher) prepare(c *call) {
 		c.err = &Error{Code: CodeNoMethod, Message: text}
 		return
 	}
+	if c.isBeyondRate {
+		method = d.server.Companions[string(c.method)]
+	}
 	if c.pollWait > 0 {
 		method = paced(method, c.pollWait)
 	}

@@ -80,9 +80,9 @@ type Reusable interface{ Release() }
 type Server struct {
 	Methods Methods
 	Ordered map[string]Ordered
-	// Companions names the Methods, without parameters, that a library calls along with an Ordered call, and whose
-	// refusal it takes for that call's. The rate limit refuses them only when it is sure to refuse that call too.
-	Companions map[string]bool
+	// Companions has the Methods, without parameters, that a library calls along with an Ordered call, and whose refusal
+	// it takes for that call's. Beyond the rate limit, the form given here answers. It must cost little more than a refusal.
+	Companions Methods
 	// Polls names the Methods that clients call again and again while they wait, and says for how long a call may wait
 	// for its client's rate limit. They are charged to ratelimit.ForPolls.
 	Polls map[string]time.Duration

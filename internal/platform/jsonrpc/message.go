@@ -51,6 +51,8 @@ type call struct {
 
 	// pollWait is the call's entry in Server.Polls, if the call has yet to be charged for.
 	pollWait time.Duration
+	// isBeyondRate is set if the call is one of Server.Companions that its client cannot afford.
+	isBeyondRate bool
 
 	start  Start
 	result any

@@ -44,9 +44,6 @@ const (
 	burst = time.Second
 	// connectionBurst is how far a connection may run ahead of its rate before it is slowed.
 	connectionBurst = 250 * time.Millisecond
-	// A connection is quiet while it sends fewer than quietRate messages a second. Together, a principal's quiet connections
-	// may go beyond its overdraft by its rate over quietDivisor.
-	quietRate, quietDivisor = 8, 20
 )
 
 // A Client is the source of one HTTP request or one WebSocket, with its limits. The nil Client has no limits.
@@ -195,9 +192,6 @@ func (c *Client) ChargeTo(allowance Allowance, units int) bool {
 	}
 	now := time.Now()
 	c.conn.calls.spend(now, int64(units), c.guard.limits.ConnectionRate)
-	if c.conn.messages.debt(now) < 2*burst { // So a connection is quiet again soon after a flood.
-		c.conn.messages.spend(now, 1, quietRate)
-	}
 	return c.principal.spent[allowance].take(now, int64(units), c.rate)
 }
 
@@ -222,17 +216,11 @@ func (c *Client) Surcharge(units int64) {
 	}
 }
 
-// Overdraw charges the principal for calls that Charge has refused, and reports whether it has overdrawn by less than a
-// burst. So when Overdraw fails, Charge keeps failing for a whole burst. And when Charge succeeds, a whole burst can be
-// overdrawn, however large a message comes next. A flood on some connections leaves a little for the quiet ones.
-func (c *Client) Overdraw(units int) bool {
-	now := time.Now()
-	if !c.principal.overdraft.take(now, int64(units), c.rate) {
-		isQuiet := c.conn.messages.debt(now) < burst
-		return isQuiet && c.principal.quietOverdraft.take(now, int64(units), max(1, c.rate/quietDivisor))
+// Overdraw charges the principal for work that is done although Charge has refused it, by up to a burst.
+func (c *Client) Overdraw(units int) {
+	if now := time.Now(); c.principal.overdraft.take(now, int64(units), c.rate) {
+		c.principal.spent[ForCalls].spend(now, int64(units), c.rate)
 	}
-	c.principal.spent[ForCalls].spend(now, int64(units), c.rate)
-	return true
 }
 
 // BeginLongWait counts a read of the client as waiting, from the end of delay until end is called. Over HTTP each such
