@@ -451,3 +451,23 @@ func TestAWithdrawalThatCannotBeReadIsNotCalledPruned(t *testing.T) {
 		}
 	})
 }
+
+func TestAWithdrawalsHashTellsThatItWasMadeOnceItsChainIsPruned(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := &tinyNetwork{isLossy: true}
+		url := n.serve(t, nil)
+		w, err := clientOf(url).Withdraw(t.Context(), key, WithdrawOptions{Chain: "ferrow", Amount: seven})
+		if !errors.Is(err, ErrOutcomeUnknown) {
+			t.Fatal(err)
+		}
+		n.set(func() { n.refusals = map[string]error{"eth_getTransactionByHash": refusal.Pruned} })
+		repeat := WithdrawOptions{Chain: "ferrow", Amount: seven, Nonce: &w.Nonce, Tag: w.Tag, TxHash: w.TxHash}
+		if made, err := clientOf(url).Withdraw(t.Context(), key, repeat); err != nil || made.Status != WithdrawalCredited {
+			t.Errorf("the repeat is %s: %v", made.Status, err)
+		}
+		repeat.TxHash = common.Hash{1} // A later attempt may have signed another.
+		if _, err := clientOf(url).Withdraw(t.Context(), key, repeat); !errors.Is(err, errMayBePruned) {
+			t.Errorf("with another hash, the repeat ends in %v", err)
+		}
+	})
+}

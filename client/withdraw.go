@@ -32,6 +32,8 @@ type WithdrawOptions struct {
 	Nonce *uint64
 	// Tag, beside Nonce, is that of the Withdrawal which is repeated. Without it, an equal withdrawal of another Client counts too.
 	Tag uint64
+	// TxHash, beside Tag, is that Withdrawal's too. It tells that the withdrawal was made even once its chain is pruned or removed.
+	TxHash common.Hash
 }
 
 // A WithdrawalStatus says how far a withdrawal has come.
@@ -57,7 +59,7 @@ type Withdrawal struct {
 	// Tag tells equal withdrawals of different calls apart. Their transactions carry it in the unpaid part of their fees. It is zero
 	// if the call has named its own nonce, and in a list.
 	Tag uint64
-	// TxHash is zero while only an earlier call knows it.
+	// TxHash is zero while only an earlier call knows it. With ErrOutcomeUnknown and a Tag, it is that of the last attempt.
 	TxHash common.Hash
 	// Credited is the part of Amount that has reached the ledger.
 	Amount, Credited *big.Int
@@ -128,7 +130,7 @@ func (c *Client) readWithdrawals(ctx context.Context, name string, account commo
 
 // Withdraw takes ether off a chain, to the key's balance in the ledger, from which Payout takes it to any chain. It returns once
 // the transaction has a promise, and WaitForWithdrawal waits for the ledger. With ErrOutcomeUnknown it returns the withdrawal
-// too: repeat the call with that Nonce and Tag. Calls for one key and chain take turns. No Pipeline may use the key there meanwhile.
+// too: repeat the call with that Nonce, Tag and TxHash. Calls for one key and chain take turns. No Pipeline may use the key there meanwhile.
 func (c *Client) Withdraw(ctx context.Context, key *ecdsa.PrivateKey, options WithdrawOptions) (w Withdrawal, err error) {
 	if options.Amount == nil || options.Amount.Sign() <= 0 {
 		return w, fmt.Errorf("%w: a withdrawal is above zero", ErrMalformed)
@@ -136,8 +138,11 @@ func (c *Client) Withdraw(ctx context.Context, key *ecdsa.PrivateKey, options Wi
 	if options.Tag >= feeChoices || options.Tag != 0 && options.Nonce == nil {
 		return w, fmt.Errorf("%w: give a tag only with the nonce, both as an earlier withdrawal has told them", ErrMalformed)
 	}
+	if options.TxHash != (common.Hash{}) && options.Tag == 0 {
+		return w, fmt.Errorf("%w: give a transaction's hash only with the tag of its withdrawal", ErrMalformed)
+	}
 	w = Withdrawal{
-		Chain: options.Chain, Account: crypto.PubkeyToAddress(key.PublicKey), Nonce: anyNonce, Tag: options.Tag,
+		Chain: options.Chain, Account: crypto.PubkeyToAddress(key.PublicKey), Nonce: anyNonce, Tag: options.Tag, TxHash: options.TxHash,
 		Amount: new(big.Int).Set(options.Amount), Credited: new(big.Int), Status: WithdrawalSent,
 	}
 	done, err := c.unknown.awaitTurn(ctx, w.call().key)
@@ -159,6 +164,9 @@ func (c *Client) Withdraw(ctx context.Context, key *ecdsa.PrivateKey, options Wi
 	}
 	if w.Tag = attempt.call.tag; err == nil {
 		w, err = attempt.run(ctx, w)
+	}
+	if sent := attempt.call.request; err != nil && sent != nil && w.Tag != 0 {
+		w.TxHash = sent.Txs[0].Hash()
 	}
 	return w, c.unknown.conclude(attempt.call, err, ErrUnknownChain)
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/hex"
 	"math/big"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
@@ -90,7 +91,12 @@ func TestAPublicNetworkNeitherMakesNorLosesEther(t *testing.T) {
 	before := inLedger(alice.address)
 	fails(t, "can withdraw only 120", withdraw("121")...)
 	fails(t, "insufficient_funds", withdraw("120")...) // The fee comes on top.
-	succeeds(t, withdraw("7")...)
+	printed := succeeds(t, withdraw("7")...)
+	_, receipt, _ := strings.Cut(printed, "verdict --wait:\n")
+	receipt, _, _ = strings.Cut(receipt, "\n")
+	saved := filepath.Join(t.TempDir(), "receipt.json")
+	check(t, os.WriteFile(saved, []byte(receipt), 0o600))
+	succeeds(t, "verdict", "--wait", saved, "--url", g.url)
 	succeeds(t, withdraw("7", "--nonce", "0", "--wait")...)
 	succeeds(t, withdraw("7", "--nonce", "0", "--json")...)
 	fails(t, "this withdrawal was not made", withdraw("8", "--nonce", "0")...)

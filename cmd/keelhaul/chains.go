@@ -354,8 +354,7 @@ func (c *removeChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 			return err
 		}
 	}
-	fmt.Printf("Removed %s. All its promises were judged by settlement block %d, and its receipts stay valid.\n",
-		c.Name, s.chain(c.Name).RemovedAt)
+	fmt.Printf("Removed %s. All its promises are judged, and its receipts stay valid.\n", c.Name)
 	if parent.Dir == "" {
 		fmt.Printf("Stop its node, and copy the new %s to every host.\n", config.TopologyFile)
 	}
@@ -394,7 +393,7 @@ func (c *removeChainCmd) close(ctx context.Context, s *settlementClient, bound u
 			return err
 		}
 	}
-	fmt.Printf("Settlement block %d has closed %s to new promises.\n", s.chain(c.Name).ClosedAt, c.Name)
+	fmt.Printf("%s is closed to new promises.\n", c.Name)
 	return nil
 }
 

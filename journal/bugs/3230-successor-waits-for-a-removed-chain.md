@@ -6,5 +6,5 @@
   another try. The true answers are `pruned` and `unknown_chain`.
 - **Cause:** The book drops a chain 70 s after `removedAt`, which in a successor is the predecessor's height. Until then it waited for the chain's accounts.
 - **Fix:** From release 6 on, the book drops at once a chain that has left in the network's own genesis. No other code compares `removedAt` with a height,
-  and `closedAt` is set anew for a chain that is still leaving. Two messages of commands still print the predecessor's heights.
+  and `closedAt` is set anew for a chain that is still leaving. Two messages of `remove-chain` printed the predecessor's heights, and now name none.
 - **Test:** `TestASuccessorAsksNobodyToWaitForAChainThatHadLeft`

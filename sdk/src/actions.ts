@@ -279,7 +279,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       getPayouts: withReason(({ address }) => payer.payouts(address), ['address']),
       withdraw: withReason(
         ({ account, ...options }) => withdrawer.withdraw(localAccount(account, 'withdraw needs a local account; any other can send withdrawalCall'), options),
-        ['account', 'chain', 'amount', 'nonce', 'tag'],
+        ['account', 'chain', 'amount', 'nonce', 'tag', 'txHash'],
       ),
       waitForWithdrawal: withReason((p) => withdrawer.wait(p.withdrawal, p.signal), ['withdrawal', 'signal']),
       getWithdrawals: withReason(({ chain, address }) => withdrawer.list(chain, address), ['chain', 'address']),

@@ -1,4 +1,4 @@
-import { type Address, type Hash, type Hex, keccak256, type LocalAccount, stringToHex, toHex } from 'viem'
+import { type Address, type Hash, type Hex, isHash, keccak256, type LocalAccount, stringToHex, toHex } from 'viem'
 import type { EndpointPool } from './endpoint-pool.js'
 import { isForgotten, isOver, isReason, isReplaced, isTransient, KeelhaulError } from './errors.js'
 import { isSpent } from './fates.js'
@@ -30,6 +30,8 @@ export type WithdrawOptions = {
   nonce?: bigint | number
   /** Beside `nonce`, that of the error which is repeated. Without it, an equal withdrawal of another client counts too. */
   tag?: bigint
+  /** Beside `tag`, the hash of that error's `txs[0]`. It tells that the withdrawal was made even once its chain is pruned or removed. */
+  txHash?: Hash
 }
 
 /** Ether on its way from a chain to its sender's balance in the ledger. */
@@ -97,28 +99,30 @@ export class Withdrawer {
 
   /** Makes a withdrawal. An account's calls on one chain take turns, so that each gets a nonce of its own. */
   async withdraw(signer: LocalAccount, given: WithdrawOptions): Promise<Withdrawal> {
-    const { chain, amount, nonce = 0, tag } = withBigints(given, 'tag')
+    const { chain, amount, nonce = 0, tag, txHash } = withBigints(given, 'tag')
     const isRepeat = given.nonce !== undefined
     if (typeof amount !== 'bigint' || amount <= 0n || !(typeof nonce === 'bigint' || Number.isSafeInteger(nonce)) || nonce < 0)
       throw new KeelhaulError('malformed', 'malformed: amount is a bigint above zero, and nonce a whole number')
     if (tag && (tag >= feeChoices || !isRepeat))
       throw new KeelhaulError('malformed', 'malformed: give a tag only with the nonce, both as an earlier withdrawal has told them')
+    if (txHash !== undefined && !(tag && isHash(txHash)))
+      throw new KeelhaulError('malformed', 'malformed: txHash has 32 bytes in hex, and goes only with the tag of its withdrawal')
     const fresh = callOf({ chain, account: signer.address, nonce: BigInt(nonce), amount, tag })
     return this.unknown.inTurn(fresh.account, async () => {
       const call = isRepeat ? this.unknown.recall(fresh, (earlier) => earlier.amount === amount) : { ...fresh, tag: 1n + randomBelow(feeChoices - 1n) }
       if (call.amount !== amount) throw new KeelhaulError('malformed', `malformed: the withdrawal with that nonce and tag is of ${call.amount} wei`)
-      return this.unknown.attempt(call, () => this.attempt(signer, { chain, amount, isRepeat }, call))
+      return this.unknown.attempt(call, () => this.attempt(signer, { chain, amount, isRepeat, txHash }, call))
     })
   }
 
   /** Makes one attempt of a call. It signs a transaction only once no earlier one of the call can get a promise. */
-  private async attempt(signer: LocalAccount, { chain, amount, isRepeat }: Attempt, call: Repeatable<Request>): Promise<Withdrawal> {
+  private async attempt(signer: LocalAccount, { chain, amount, isRepeat, txHash }: Attempt, call: Repeatable<Request>): Promise<Withdrawal> {
     const { gateways, fees } = this.services
     const { available, withdrawals: [listed] } = await this.list(chain, signer.address, call.nonce)
     if (!isRepeat) call.nonce = BigInt(await gateways.heldNonces.free(chain, signer.address))
     const wanted: Wanted = { chain, account: signer.address, amount, nonce: call.nonce, ...(call.tag ? { tag: call.tag } : {}) }
     if (isRepeat && listed) {
-      const isSent = call.sent?.txs.some((tx) => keccak256(tx) === listed.txHash) // Its chain need not be asked then.
+      const isSent = txHash?.toLowerCase() === listed.txHash || call.sent?.txs.some((tx) => keccak256(tx) === listed.txHash) // Its chain need not be asked then.
       return this.asWanted(listed, isSent ? { ...wanted, txHash: listed.txHash } : wanted)
     }
     const awaitFinalBlock = () => {
@@ -222,7 +226,7 @@ export class Withdrawer {
 }
 
 /** `isRepeat` is set if the caller has named the nonce. */
-type Attempt = { chain: string; amount: bigint; isRepeat: boolean }
+type Attempt = { chain: string; amount: bigint; isRepeat: boolean; txHash: Hash | undefined }
 
 /** A wait ends once `signal` aborts, or `performance.now()` reaches `endMs`. */
 type Limits = { signal?: AbortSignal | undefined; endMs?: number }

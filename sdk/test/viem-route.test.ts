@@ -2,7 +2,7 @@
 import { keelhaulActions } from '@keelhaul/sdk'
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
-import { type Address, createClient, http } from 'viem'
+import { type Address, createClient, type Hex, http, keccak256 } from 'viem'
 import { signer } from './mock-network.js'
 import { connect, endOf, TinyNetwork } from './tiny-network.js'
 
@@ -43,6 +43,17 @@ test('a withdrawal whose transaction cannot be read is not called pruned', async
   assert.match(error.message, /the key is unknown/)
   isRefused = false
   assert.equal((await repeat()).status, 'credited')
+})
+
+test("a withdrawal's hash tells that it was made once its chain has forgotten it", async (t) => {
+  const network = new TinyNetwork()
+  network.isLossy = true
+  const gateway = await network.serve(t)
+  const lost = await endOf(connect(gateway).withdraw({ chain: '1', amount: 1n }))
+  const forgotten = (method: string) => (method === 'eth_getTransactionByHash' ? Response.json({ jsonrpc: '2.0', id: 1, result: null }) : undefined)
+  const repeat = (txHash: Hex) => throughViem(gateway, forgotten).withdraw({ chain: '1', amount: 1n, nonce: 0, tag: lost?.tag as bigint, txHash })
+  assert.equal((await repeat(keccak256(lost?.txs?.[0] as Hex))).status, 'credited')
+  assert.match(String(await endOf(repeat(keccak256('0x')))), /no longer tells whose it is/)
 })
 
 test('a payout with a tag and no nonce is refused', async (t) => {

@@ -70,8 +70,6 @@ type principal struct {
 	dials bucket
 	// overdraft counts the part of ForCalls that was spent through Client.Overdraw.
 	overdraft bucket
-	// quietOverdraft counts what quiet connections have got beyond that.
-	quietOverdraft bucket
 	// turns gives each call that waits in Client.AwaitPoll the time of its next attempt.
 	turns bucket
 	// load counts the units that have no answer yet: see Client.Begin.
@@ -239,8 +237,6 @@ type conn struct {
 	unread []byte
 	// isPlain is set if negotiate has found no TLS.
 	isPlain bool
-	// messages measures the connection against quietRate.
-	messages bucket
 	// calls measures the connection against its own rate.
 	calls bucket
 	load  gauge
