@@ -6,4 +6,4 @@
 - **Cause:** Its endless loop had the default gas, and so ran millions of steps under a tracer. The engine's answer was right.
 - **Fix:** The test gives 100,000 gas, and expects the same three failures.
 - **Cost:** none
-- **Test:** That one.
+- **Test:** That one. Alone it took 0.38 s, and now takes 0.15 s, which is mostly the start of its engine.

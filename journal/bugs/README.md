@@ -34,7 +34,7 @@ The command removes the last three from a bug that is no longer open.
 | 10 | [Impossible void positions, or impossible Raft messages, crash the sequencers](010-unchecked-peer-messages.md) | fixed |
 | 11 | [The TypeScript client's two ways of sending do not share nonces](011-typescript-nonces-not-shared.md) | fixed |
 | 12 | [Ethereum reads that are wrong or fail](012-ethereum-reads.md) | fixed |
-| 13 | [A wallet waits for ever after its promise broke](013-wallet-waits-after-broken-promise.md) | limit |
+| 13 | [A wallet waits for ever after its promise broke](013-wallet-waits-after-broken-promise.md) | partly fixed |
 | 14 | [Small wrong answers](014-small-wrong-answers.md) | fixed |
 | 15 | [Losing the leader while a follower is behind breaks promises, and can take over 3 s](015-leader-lost-while-follower-behind.md) | partly fixed |
 | 16 | [Losing the leader just after a disk stall breaks promises](016-leader-lost-just-after-a-stall.md) | fixed |
@@ -298,7 +298,7 @@ The command removes the last three from a bug that is no longer open.
 | 274 | [One flipped bit in a block's length still makes `replay` and `archive` stop early without an error](274-one-bit-still-shortens-replay.md) | fixed |
 | 275 | [`keelhaul archive` says "up to date" although an older file of the archive is cut short or missing](275-archive-misses-damaged-files.md) | fixed |
 | 276 | [`keelhaul up` kills a gateway that is still answering its last calls](276-up-kills-draining-gateway.md) | fixed |
-| 277 | [Over its rate limit, ethers says `rate_limited` of a payment that is made](277-ethers-rate-limited-but-paid.md) | limit |
+| 277 | [Over its rate limit, ethers says `rate_limited` of a payment that is made](277-ethers-rate-limited-but-paid.md) | fixed |
 | 278 | [After its clock is set back, a gateway that had restarted eight times has its node tokens refused](278-gateway-locked-out-after-clock-correction.md) | fixed |
 | 279 | [A chain that restarts near a deadline seals at once, without asking the sequencers for its legs](279-late-start-seals-before-asking.md) | fixed |
 | 280 | [Restarted sequencers wait for a long dead chain, if they had restarted once soon after it died](280-restart-waits-for-long-dead-chain.md) | fixed |
@@ -634,7 +634,7 @@ The command removes the last three from a bug that is no longer open.
 | 1330 | [A chain that was cut off from settlement answered `latest` without a final payment](1330-latest-is-older-than-the-final-block.md) | fixed |
 | 1331 | [A look-up went final, null, final while an oracle restarted](1331-look-up-null-while-the-archive-is-away.md) | fixed |
 | 1332 | [A successor gave null for inherited promises](1332-successor-denies-inherited-promises.md) | fixed |
-| 1333 | [A request for the next block only was executed in a later one](1333-a-request-for-the-next-block-only-was.md) | limit |
+| 1333 | [A request for the next block only was executed in a later one](1333-a-request-for-the-next-block-only-was.md) | partly fixed |
 | 1334 | [A waiting request with a first block lost its last](1334-a-waiting-request-with-a-first-block-lost.md) | fixed |
 | 1335 | [In the SDK, a second `outcome_unknown` had no `options`](1335-second-unknown-loses-options.md) | fixed |
 | 1336 | [`eth_sendBundle` ignored `revertingTxHashes` on an EVM chain](1336-bundle-that-permits-no-revert.md) | fixed |
@@ -1345,6 +1345,12 @@ The command removes the last three from a bug that is no longer open.
 | 4776 | [A gateway that lies about prices can charge 10,000 base fees](4776-a-gateway-can-charge-10000-base-fees.md) | fixed |
 | 4777 | [`replace` and `cancel` exit with 1 if they reach no gateway, although an earlier run has paid](4777-replace-exits-with-1-although-it-may-pay.md) | fixed |
 | 4778 | [A request that fails while it waits for its delivery loses its receipt](4778-a-failed-delivery-discards-its-receipt.md) | fixed |
+| 4780 | [Logs up to `pending` from a block beyond it are empty, and no error](4780-logs-beyond-pending.md) | fixed |
+| 4781 | [The test of failing access lists races the time limit of a read](4781-access-list-test-races-a-timeout.md) | fixed |
+| 4782 | [A filter's poll whose answer is lost takes its changes with it](4782-a-lost-poll-takes-its-changes.md) | limit |
+| 4783 | [`withdraw` prints no receipt without `--json`](4783-withdraw-prints-no-receipt.md) | fixed |
+| 4784 | [A withdrawal's repeat stays unknown once its chain is pruned or removed](4784-a-withdrawals-repeat-after-pruning.md) | fixed |
+| 4785 | [The stream of results does not take back a change of a revert's data alone](4785-revert-data-is-not-taken-back.md) | open |
 | 4810 | [A damaged manifest leaves old values in an engine, and a seal makes one final](4810-a-damaged-manifest-leaves-old-values.md) | fixed |
 | 4811 | [Two missing tries make the library's workers race](4811-two-missing-tries-race-in-the-library.md) | fixed |
 | 4812 | [A wrong clock at settlement's leader dates the record](4812-settlements-clock-dates-a-payout-a-year-ahead.md) | fixed |
