@@ -10,4 +10,4 @@
   three. Near that number the equations can have two solutions. The block's hash still decides. Beyond it the checksum has too few bits, and only the hashes of the
   transactions could tell. That was not tried, since it needs a parser for each kind of record that can start in the middle.
 - **Cost:** Up to 128 more checksums of a record that the search has not mended.
-- **Test:** `TestARecordIsMendedIfDozensOfItsSectorsEachSurviveOnce` was expected to fail, and passes. `TestARecordIsMendedIfMoreOfItsSectorsSurviveOnceThanItsChecksumHasBits` is expected to fail.
+- **Test:** `TestABlockIsMendedIfDozensOfItsSectorsEachSurviveOnce` and `TestALogMendsARecordOfWhichDozensOfSectorsEachSurviveOnce` fail without the fix. `TestARecordIsMendedIfMoreOfItsSectorsSurviveOnceThanItsChecksumHasBits` is expected to fail.

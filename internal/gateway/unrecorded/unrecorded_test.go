@@ -2,6 +2,7 @@ package unrecorded
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -103,5 +105,25 @@ func TestReceiptsOutliveTheGatewayUntilTheyAreClaimed(t *testing.T) {
 				t.Errorf("after a restart the claims are %v, want %v", claims, want)
 			}
 		}
+	})
+}
+
+func TestAReceiptIsClaimedAlthoughItsGatewayDiedWithTheSequencers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := memfs.New()
+		k := New(fsys, "/")
+		k.Hear(time.Now(), &protocol.Heartbeat{Recorded: 1})
+		keep(k, 2)
+		k = New(fsys.Restart(), "/")
+		if err := k.Load(); err != nil {
+			t.Fatal(err)
+		}
+		k.Hear(time.Now(), &protocol.Heartbeat{Fence: 1000})
+		knownbug.Expect(t, 4703, func() error {
+			if claimsOf(t, k, succeed)[2] == 0 {
+				return errors.New("nobody claims the receipt, so a plain wallet gets no penalty")
+			}
+			return nil
+		})
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"hash/crc32"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -134,4 +136,33 @@ func TestARecordIsMendedIfMoreOfItsSectorsSurviveOnceThanItsChecksumHasBits(t *t
 		}
 		return nil
 	})
+}
+
+// Guarantees: G23.
+func TestALogMendsARecordOfWhichDozensOfSectorsEachSurviveOnce(t *testing.T) {
+	const sectors = 24
+	source, record := rand.NewChaCha8([32]byte{}), make([]byte, (sectors+2)*sectorBytes)
+	must(source.Read(record))
+	losers := source.Uint64() // Each bit says which disk loses a sector.
+	var logs []*Log
+	for turn := range uint64(2) {
+		dir := t.TempDir()
+		l := must(Open(dir, disk.Options{}))
+		check(errors.Join(l.Append(record), l.Sync(), l.Append(contentOf(1)), l.Sync(), l.Close()))
+		path := must(filepath.Glob(filepath.Join(dir, "*.log")))[0]
+		file := must(os.ReadFile(path))
+		first := bytes.Index(file, record)/sectorBytes + 1
+		for i := range sectors {
+			if losers>>i&1 == turn {
+				must(source.Read(file[(first+i)*sectorBytes:][:sectorBytes]))
+			}
+		}
+		check(os.WriteFile(path, file, 0o600))
+		l = must(Open(dir, disk.Options{}))
+		defer l.Close()
+		logs = append(logs, l)
+	}
+	if !bytes.Equal(logs[0].Mend(t.Context(), 0, []Peer{peerOf(logs[1])}), record) {
+		t.Error("the record is gone, although each of its bytes is on some disk")
+	}
 }

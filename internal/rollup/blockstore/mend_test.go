@@ -126,3 +126,29 @@ func TestABlockIsMendedIfTwoDisksGarbleEveryOtherSector(t *testing.T) {
 		t.Errorf("mending gives %d records, and not the right ones", len(mended))
 	}
 }
+
+// The choices among the copies are too many for a search.
+//
+// Guarantees: G23.
+func TestABlockIsMendedIfDozensOfItsSectorsEachSurviveOnce(t *testing.T) {
+	const sector, sectors = 512, 24
+	g, source := genesis.Default(time.UnixMilli(1_800_000_000_000)), rand.NewChaCha8([32]byte{})
+	id, records := randomBlock(g, source, 2)
+	losers := source.Uint64() // Each bit says which disk loses a sector.
+	var s *Store
+	var disks []Remains
+	for turn := range uint64(2) {
+		s = damagedStore(t, g, records, func(file []byte) {
+			first := bytes.Index(file, records[1])/sector + 1
+			for i := range sectors {
+				if losers>>i&1 == turn {
+					_, _ = source.Read(file[(first+i)*sector:][:sector])
+				}
+			}
+		})
+		disks = append(disks, s.RemainsOf(id.Number))
+	}
+	if mended := s.Mend(id, disks); !reflect.DeepEqual(mended, records) {
+		t.Errorf("mending gives %d records, and not the right ones", len(mended))
+	}
+}
