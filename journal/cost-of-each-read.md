@@ -30,7 +30,7 @@ machine was shared and busy, and each figure is from one run. Figures in bracket
 | `getOpenPromises` | a stranger, under load | 32 | 37 | | | a bit for each open batch |
 | `getReceipt` | an old request | 1.5 | 1.6 | 0.1 | 0.1 | one batch |
 | `claim`, `reportConflict` | recorded receipts | 0.7, 5.5 | 0.7, 5.4 | 0.2 | 0.2 | the receipts |
-| `getBalance`, `getPayouts`, `getWithdrawals`, `getTransit`, `collateral`, `getChains`, `getKeyChanges`, `getFinalBlock` | | 5.6 to 6.0 | 5.5 to 5.7 | under 0.6 | under 0.4 | lists of fixed length |
+| `getBalance`, `getPayouts`, `getWithdrawals`, `getTransit`, `collateral`, `getChains`, `getKeyChanges`, `getFinalBlock` | | 5.6 to 6.0 | 5.5 to 5.7 | under 0.6 | under 0.4 | lists that do not grow with the load |
 | `getSigners`, `getRetiredSigners` | | 0.6 | 0.6 | 0.1 | 0.1 | the keys |
 | `slots`, `network`, `quote`, `rpc.discover` | | 1.3 to 2.2 | 1.4 to 2.3 | 0.2 | 0.2 | the chains |
 

@@ -1103,7 +1103,7 @@ The command removes the last three from a bug that is no longer open.
 | 3361 | [A flood at one gateway makes a long queue for a busy other](3361-a-flood-at-one-gateway-makes-a-queue-for-all.md) | fixed |
 | 3362 | [A gateway that starts in a flood keeps the leader's queue long](3362-a-gateway-that-starts-in-a-flood-keeps-its-queue.md) | fixed |
 | 3363 | [Behind a long round trip that is new to the gateways, a flood is served under 80% of the capacity](3363-a-flood-behind-a-long-round-trip.md) | fixed |
-| 3440 | [A gateway without connections to a distant chain serves a tenth of its capacity in a flood of reads](3440-flood-of-reads-without-connections.md) | open |
+| 3440 | [A gateway without connections to a distant chain serves a tenth of its capacity in a flood of reads](3440-flood-of-reads-without-connections.md) | fixed |
 | 3441 | [One address's look-ups take a quarter of a sequencer's core](3441-look-ups-cost-a-sequencer-too-much-again.md) | fixed |
 | 3460 | [The late repeat of a paid request is told that its nonce may be spent](3460-a-paid-request-is-told-to-wait.md) | fixed |
 | 3461 | [A long list of first balances slows every start](3461-a-long-alloc-slows-every-start.md) | fixed |

@@ -71,7 +71,7 @@ func clientOf(addressee string) *http.Client {
 		if role := c.network.Locate(name).Role; !isOfNetwork || role == "" || role == config.Gateway {
 			return nil
 		}
-		d := &dialler{c.identity, name, fairqueue.NewQueue(maxHandshakes)}
+		d := &dialler{identity: c.identity, node: name, handshakes: fairqueue.NewQueue(maxHandshakes)}
 		client, _ = c.clients.LoadOrStore(addressee, &http.Client{Transport: &http.Transport{
 			DialContext:         d.dial,
 			DialTLSContext:      d.dial,
@@ -127,7 +127,7 @@ func DoRepeatable(request *http.Request, plain *http.Client) (*http.Response, er
 		if err == nil || clientFor(request) == nil {
 			return response, err
 		}
-		if isRefusal(err) || request.Context().Err() != nil || pause > lastPause {
+		if isRefusal(err) || errors.Is(err, errNoConnectionInTime) || request.Context().Err() != nil || pause > lastPause {
 			return nil, err
 		}
 		rpcclient.Sleep(request.Context(), pause)
@@ -151,13 +151,19 @@ func isRefusal(err error) bool {
 type dialOrder struct {
 	request context.Context
 	grace   time.Duration
+	// giveUp ends the request unless it has a connection. It is nil if the request has no deadline.
+	giveUp func()
 }
 
 type dialOrderKey struct{}
 
 // withDialOrder returns the context for a request that may need a dialler.
 func withDialOrder(request context.Context, grace time.Duration) context.Context {
-	return context.WithValue(request, dialOrderKey{}, dialOrder{request, grace})
+	order := dialOrder{request: request, grace: grace}
+	if _, hasDeadline := request.Deadline(); hasDeadline {
+		order.request, order.giveUp = untilConnected(request)
+	}
+	return context.WithValue(order.request, dialOrderKey{}, order)
 }
 
 // A dialler opens the connections to one node.
@@ -165,6 +171,7 @@ type dialler struct {
 	identity   *config.Identity
 	node       string
 	handshakes *fairqueue.Queue
+	crowd      crowd
 }
 
 // dial opens a connection. A client that abandons its calls makes this node dial again and again, so a handshake takes that
@@ -174,10 +181,10 @@ func (d *dialler) dial(ctx context.Context, network, address string) (conn net.C
 	ctx = order.request
 	task := fairqueue.Of(ctx).Fork()
 	defer task.End()
+	defer d.crowd.join(order)()
 	err = d.handshakes.Do(fairqueue.With(ctx, task), func() error {
 		var raw net.Conn
-		// Connecting ends with the request. By default net/http goes on, and a silent node would collect abandoned dials.
-		task.Wait(func() { raw, err = new(net.Dialer).DialContext(ctx, network, address) })
+		task.Wait(func() { raw, err = d.crowd.connect(order, network, address) })
 		if err == nil {
 			conn, err = d.shakeHands(order, raw, task)
 		}

@@ -92,7 +92,7 @@ func retryAsOperator(request *http.Request, failure error) (*http.Response, erro
 				return nil, err
 			}
 		}
-		d := &dialler{identity, node.Name, fairqueue.NewQueue(1)}
+		d := &dialler{identity: identity, node: node.Name, handshakes: fairqueue.NewQueue(1)}
 		return (&http.Client{Transport: &http.Transport{DialTLSContext: d.dial, DisableKeepAlives: true}}).Do(request)
 	}
 	return nil, failure

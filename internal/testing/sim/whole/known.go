@@ -11,13 +11,12 @@ import (
 type knownBug int
 
 const (
-	walletIsNotTold      knownBug = 13
-	prunedHashIsDenied   knownBug = 143
-	noCopyIsLeft         knownBug = 1599
-	senderInDoubt        knownBug = 1600
-	slowNonceCheck       knownBug = 1601
-	slowAfterSettling    knownBug = 1602
-	coldGatewayCollapses knownBug = 3440
+	walletIsNotTold    knownBug = 13
+	prunedHashIsDenied knownBug = 143
+	noCopyIsLeft       knownBug = 1599
+	senderInDoubt      knownBug = 1600
+	slowNonceCheck     knownBug = 1601
+	slowAfterSettling  knownBug = 1602
 )
 
 // A ceiling bounds how often a known bug may show, so that a new cause cannot hide behind it.
@@ -28,13 +27,12 @@ type ceiling struct {
 }
 
 var ceilings = map[knownBug]ceiling{
-	walletIsNotTold:      {0.003, 2 * userCount},
-	prunedHashIsDenied:   {0.001, 100},
-	noCopyIsLeft:         {0.025, 1000}, // It counts each leg, block, claim and payout.
-	senderInDoubt:        {0.005, 2 * userCount},
-	slowNonceCheck:       {0.012, userCount},
-	slowAfterSettling:    {0.005, 2 * userCount},
-	coldGatewayCollapses: {0, 1}, // Only its pinned script plays it.
+	walletIsNotTold:    {0.003, 2 * userCount},
+	prunedHashIsDenied: {0.001, 100},
+	noCopyIsLeft:       {0.025, 1000}, // It counts each leg, block, claim and payout.
+	senderInDoubt:      {0.005, 2 * userCount},
+	slowNonceCheck:     {0.012, userCount},
+	slowAfterSettling:  {0.005, 2 * userCount},
 }
 
 // mostSeeds returns how many of some seeds may show the bug. Chance alone exceeds that less than once in 10,000 runs.

@@ -26,6 +26,7 @@ const (
 	resendFindsDamage     = 1943
 	unfitMembersRemain    = 1302
 	readsStayDown         = 1384
+	coldGatewayCollapses  = 3440
 	cutPrecedesADeath     = 4016
 	chainsClockSteps      = 4100
 	hostsClockSteps       = 323

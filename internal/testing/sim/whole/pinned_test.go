@@ -131,8 +131,9 @@ func TestAGatewayServesMostOfItsCapacityInAFloodOfReads(t *testing.T) {
 	passPinned(t, readsStayDown, 1, readFloods)
 }
 
+// Guarantees: G16.
 func TestAGatewayWithoutConnectionsServesMostOfItsCapacityInAFloodOfReads(t *testing.T) {
-	knownbug.Expect(t, 3440, playPinned(t, coldGatewayCollapses))
+	passPinned(t, coldGatewayCollapses, 1, readFloods)
 }
 
 func TestASenderWhoseLegsAllLandIsServedAsSoonAsOthers(t *testing.T) {

@@ -42,8 +42,7 @@ func (w *world) playFloodOfReads(losesConnections bool) {
 	load.stop()
 	w.judge.counts[readFloods]++
 	if w.tell("%d reads a second were served, of a capacity of %d", served, capacity); capacity == 0 || served < capacity*8/10 {
-		w.judge.violateUnless(losesConnections, coldGatewayCollapses, service,
-			"in a flood, %s served %d reads a second, and could serve %d", gateway, served, capacity)
+		w.judge.violate(service, "in a flood, %s served %d reads a second, and could serve %d", gateway, served, capacity)
 	}
 	w.heal(i)
 }
