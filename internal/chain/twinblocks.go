@@ -12,12 +12,29 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain/machine"
 	"github.com/keelhaul/keelhaul/internal/chain/store"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 )
 
 // fetchedDir holds the fetched blocks until they are in the log. They arrive newest first.
 const fetchedDir = "fetched"
+
+// maxFetchedInMemory is the most blocks that are fetched into memory. A node has about as many that are not final there anyway.
+const maxFetchedInMemory = 4
+
+// fetchedOptions returns the options of the store for an order's blocks. The twin goes on meanwhile, and the node catches up only
+// if it has the last of them before the next is final. So that store never yields to other writers, and a short one needs no disk.
+func fetchedOptions(order machine.FetchOrder, retainBytes int64) disk.Options {
+	options := blockstore.LogOptions(retainBytes)
+	options.FS = disk.OS
+	if order.Goal.Number <= order.After+maxFetchedInMemory {
+		options.FS = memfs.New()
+	}
+	options.FS = disk.Hurried(options.FS)
+	return options
+}
 
 // watchForTwin lets the node work with a standby whenever network.toml lists one, until stop is called.
 func (p *process) watchForTwin() (stop func()) {
@@ -65,7 +82,7 @@ func (p *process) followTwin(ctx context.Context, order machine.FetchOrder) erro
 	if err := os.RemoveAll(dir); err != nil {
 		return err
 	}
-	blocks := blockstore.New(n.Net.Current(), dir, blockstore.LogOptions(p.disk.RetainBytes()))
+	blocks := blockstore.New(n.Net.Current(), dir, fetchedOptions(order, p.disk.RetainBytes()))
 	err := p.adoptAll(ctx, order, blocks)
 	switch {
 	case copies.IsDiskError(err):
