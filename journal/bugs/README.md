@@ -1361,6 +1361,8 @@ The command removes the last three from a bug that is no longer open.
 | 4818 | [A client can make the book sum all open promises every few seconds](4818-a-client-makes-the-book-sum-all-promises.md) | fixed |
 | 4819 | [After `leave`, stock geth panics as it stops, and loses transactions](4819-stock-geth-panics-after-leave.md) | fixed |
 | 4850 | [Load is shed while a starved leader makes way](4850-a-starved-leader-sheds-load.md) | partly fixed |
+| 4851 | [At full load, a chain's node that has fallen behind its standby may not catch up](4851-a-trailing-node-never-catches-up.md) | partly fixed |
+| 4852 | [Under load, the checker found three answers with an unexpected reason](4852-two-wrong-reasons-under-load.md) | open |
 | 4900 | [A gateway's stop could cut off the longest call](4900-a-stop-cuts-off-the-longest-call.md) | fixed |
 | 4901 | [One flipped bit in an engine's `genesis.json` kept its chain down](4901-a-bit-in-an-engines-genesis-keeps-its-chain-down.md) | fixed |
 | 4920 | [One address within its rate makes other clients' look-ups fail](4920-one-address-makes-other-look-ups-fail.md) | fixed |

@@ -11,7 +11,7 @@ No audit found a violation. The checker found two kinds, both in `final`. Only e
 | `outages` | 3465dc4f | 0.2 | 4,773,765 | 0 | 8.3 | Held. Service was back 1.9 s after the replicas. |
 | `combined` | 3465dc4f | 8.8 | 5,836,918 | 0 | 33.9 | **Failed** G41, by its p99. |
 | `changes`, from f030f396 | 3465dc4f | 5.6 | 16,098,364 | 79 | 13.4, on release 6 | **Failed** G18, G23 and G30. All 77 steps were played. |
-| `final` | 3465dc4f | 17.4 | 6,587,120 | 3,321 | refusals | **Failed** G41 and G48, and stopped after 51 steps. |
+| `final` | 3465dc4f | 17.4 | 6,587,120 | 3,321 | refusals | **Failed** G41 and G48, and the load ended after 51 steps, before the script did. |
 | `final` | 11cd8bc4 | 5.7 | 4,517,369 | 0 | 110.8 | **Failed** G41, and stopped after 7 steps: ferrow was not ready. |
 | `final`, with a trace, ended after 85 s of load | 11cd8bc4 or just after | not measured | | | | Ferrow was still trailing. |
 | `final` | with the fix of bug 4851 | 7.7 | 6,836,802 | 0 | refusals | **Failed** G41 and G12, and stopped after 11 steps: quay was not ready. The checker also could not collect a pruned statement. |
