@@ -16,8 +16,8 @@ var errPartOfBundle = fmt.Errorf("%w: these legs are or may be only a part of th
 	"its legs anew, or to send yours alone, give their calls (to keelhaul replace, --alone)", ErrMalformed)
 
 // Renew is Replace with what the originals do, after change, unless that is nil, has changed each call. Bound legs are bound again,
-// and keep the beneficiary of their promise. They keep the penalty that was asked for them if this Client has signed them, since a promise
-// does not tell that.
+// and keep the beneficiary of their promise. A whole bundle keeps the penalty that was asked for it if this Client has signed it. For
+// that, a call without a MaxGasPrice pays at most a wei more than its original. The rest of a bundle gets the penalty that its fees buy.
 //
 // Renew sends no part of a bundle alone, unless the rest has landed. So it ends in ErrMalformed if another sender's leg is given, if
 // the promise of bound legs has others that have not landed, or if nothing shows that bound legs are a whole bundle.
@@ -69,8 +69,22 @@ func (r *replacer) keepBundleWhole(ctx context.Context, options *Options) error 
 	}
 	if options.Penalty == nil && options.MinPenalty == nil {
 		options.Penalty, options.MinPenalty = terms.Penalty, terms.MinPenalty
+		if terms.Penalty != nil {
+			r.keepPrices()
+		}
 	}
 	return err
+}
+
+// keepPrices limits the calls to what outbids their originals. Nothing tells the originals' limits, and a penalty lifts the default one.
+func (r *replacer) keepPrices() {
+	for i, use := range r.nonces {
+		chain, _ := r.pipeline.client.Network().Chain(use.chain)
+		limit := above(common.Big0, chain.pricePaid(r.watch.txs[slices.Index(r.watch.uses, use)]))
+		if call := &r.calls[i]; call.Tip == nil && call.MaxGasPrice == 0 && limit.IsUint64() {
+			call.MaxGasPrice = limit.Uint64()
+		}
+	}
 }
 
 // termsOfWholeBundle returns what is known of the terms of one sender's bound legs, or fails if their bundle has other legs that have
@@ -115,6 +129,9 @@ func (c *Client) termsOfWholeBundle(ctx context.Context, legs []*types.Transacti
 			isGiven := slices.ContainsFunc(legs, func(tx *types.Transaction) bool { return tx.Hash() == leg.TxHash })
 			if hasLanded := j < len(status.Legs) && status.Legs[j] == LegLanded; !isGiven && !hasLanded {
 				return terms, errPartOfBundle
+			}
+			if !isGiven { // The fees of all legs together have bought the penalty.
+				terms.Penalty, terms.MinPenalty = nil, nil
 			}
 		}
 		terms.Beneficiary = cmp.Or(terms.Beneficiary, status.Promise.Beneficiary)

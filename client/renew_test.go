@@ -216,7 +216,7 @@ func TestARenewedBundleCanBeRenewedAgainByAnotherClient(t *testing.T) {
 		}
 	})
 }
-func TestARenewalOfOneMissedLegKeepsItsBundlesCover(t *testing.T) {
+func TestARenewalOfOneMissedLegKeepsItsBeneficiaryAndDemandsNoPenalty(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		n, terms := new(tinyNetwork), Options{Beneficiary: common.Address{3}, MinPenalty: seven}
 		broken := promise.Promise{Beneficiary: terms.Beneficiary}
@@ -230,12 +230,51 @@ func TestARenewalOfOneMissedLegKeepsItsBundlesCover(t *testing.T) {
 		for _, tx := range f.Txs() {
 			broken.Legs = append(broken.Legs, promise.Leg{ChainID: 1, TxHash: tx.Hash()})
 		}
-		for c, want := range map[*Client]Options{signer: terms, clientOf(url): {Beneficiary: terms.Beneficiary}} {
+		for c, want := range map[*Client]Options{signer: {Beneficiary: terms.Beneficiary}, clientOf(url): {Beneficiary: terms.Beneficiary}} {
 			n.set(func() { n.landed = f.Txs()[:1:1] })
 			var renewed Request
 			_, err := c.Replace(t.Context(), key, f.Txs()[1:], Options{OnSigned: func(r Request) error { renewed = r; return nil }})
 			if err != nil || !renewed.hasSameCover(&want) {
 				t.Errorf("the renewal has %+v, and ends in %v", renewed.Options, err)
+			}
+		}
+	})
+}
+
+func TestARenewalPaysNoMoreThanItsOriginalForARememberedPenalty(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n, call := new(tinyNetwork), step(7)
+		c := clientOf(n.serve(t, nil))
+		n.refuseWrites(refusal.InsufficientFunds)
+		call.MaxGasPrice = 1e9
+		terms := Options{Penalty: c.Network().MaxPenalty, MinPenalty: seven}
+		f := c.Pipeline(t.Context(), key).Send(terms, call, call)
+		_, _ = f.Wait() // Only its transactions matter.
+		var renewed Request
+		_, _ = c.Replace(t.Context(), key, f.Txs(), Options{OnSigned: func(r Request) error { renewed = r; return nil }})
+		if len(renewed.Txs) != 2 || !renewed.hasSameCover(&terms) {
+			t.Fatalf("the renewal is %+v", renewed)
+		}
+		for _, tx := range renewed.Txs {
+			if paid := c.Network().Chains[0].pricePaid(tx).Uint64(); paid != call.MaxGasPrice+1 {
+				t.Errorf("a renewed leg pays %d wei a gas", paid)
+			}
+		}
+	})
+}
+
+func TestAWithdrawalPaysWhatIsDemandedUpToItsMaxGasPrice(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		for limit, want := range map[uint64]uint64{0: DefaultMaxGasPrice, 200e9: 150e9} {
+			n := new(tinyNetwork)
+			c := clientOf(n.serve(t, nil))
+			chain := c.Network().Chains[0]
+			c.suggestions.Store(suggestionsOf([]Slot{{ChainID: chain.ChainID, SuggestedGasPrice: 150e9}}))
+			if _, err := c.Withdraw(t.Context(), key, WithdrawOptions{Chain: chain.Name, Amount: seven, MaxGasPrice: limit}); err != nil {
+				t.Fatal(err)
+			}
+			if paid := chain.pricePaid(n.landed[0]).Uint64(); paid != want {
+				t.Errorf("with the limit %d it pays %d", limit, paid)
 			}
 		}
 	})

@@ -34,6 +34,8 @@ type WithdrawOptions struct {
 	Tag uint64
 	// TxHash, beside Tag, is that Withdrawal's too. It tells that the withdrawal was made even once its chain is pruned or removed.
 	TxHash common.Hash
+	// MaxGasPrice is as in a Call.
+	MaxGasPrice uint64
 }
 
 // A WithdrawalStatus says how far a withdrawal has come.
@@ -153,7 +155,7 @@ func (c *Client) Withdraw(ctx context.Context, key *ecdsa.PrivateKey, options Wi
 			w.Nonce, err = c.freeNonce(ctx, w.Chain, w.Account)
 		}
 	}
-	attempt := withdrawalAttempt{client: c, key: key, call: w.call(), isRepeat: options.Nonce != nil}
+	attempt := withdrawalAttempt{client: c, key: key, call: w.call(), isRepeat: options.Nonce != nil, maxGasPrice: options.MaxGasPrice}
 	if attempt.isRepeat {
 		attempt.call = c.unknown.recall(attempt.call, func(earlier *repeatable) bool { return earlier.amount.Cmp(w.Amount) == 0 })
 	} else {
@@ -181,7 +183,8 @@ type withdrawalAttempt struct {
 	key    *ecdsa.PrivateKey
 	call   repeatable
 	// isRepeat is set if the caller has named the nonce.
-	isRepeat bool
+	isRepeat    bool
+	maxGasPrice uint64
 }
 
 // run signs a transaction only once no earlier one of the call can get a promise.
@@ -226,7 +229,7 @@ func (a *withdrawalAttempt) run(ctx context.Context, w Withdrawal) (Withdrawal, 
 // send signs the withdrawal, and asks for its promise.
 func (a *withdrawalAttempt) send(ctx context.Context, w *Withdrawal) *Future {
 	data := []byte(promise.WithdrawalData)
-	calls := []Call{{Chain: w.Chain, To: promise.DepositVault, Value: w.Amount, Data: data, Gas: minGas(data)}}
+	calls := []Call{{Chain: w.Chain, To: promise.DepositVault, Value: w.Amount, Data: data, Gas: minGas(data), MaxGasPrice: a.maxGasPrice}}
 	f := &Future{calls: calls, called: time.Now(), sender: w.Account, tag: &w.Tag}
 	if a.isRepeat { // It may sign the very transaction whose promise has broken.
 		f.request.Salt = common.BigToHash(new(big.Int).SetUint64(rand.Uint64()))

@@ -24,6 +24,8 @@ type userWithdrawCmd struct {
 	TxHash common.Hash `placeholder:"HASH" help:"With --tag, the hash that the earlier run has printed. It is needed once the chain is pruned or removed."`
 	Wait   bool        `help:"Wait until the ether is in the ledger."`
 	JSON   bool        `help:"Print the result as JSON: {txHash, nonce, amount, credited, status, receipt}."`
+
+	MaxGasPrice gweiAmount `placeholder:"GWEI" help:"The highest gas price to pay (default: 100)."`
 	nodeFlags
 }
 
@@ -38,7 +40,7 @@ func (c *userWithdrawCmd) Run(ctx context.Context) error {
 	}
 	chain := spellingIn(gateways.Network(), c.Chain)
 	w, err := gateways.Withdraw(ctx, key, client.WithdrawOptions{
-		Chain: chain, Amount: c.Ether.wei.ToBig(), Nonce: c.Nonce, Tag: c.Tag, TxHash: c.TxHash,
+		Chain: chain, Amount: c.Ether.wei.ToBig(), Nonce: c.Nonce, Tag: c.Tag, TxHash: c.TxHash, MaxGasPrice: c.MaxGasPrice.wei,
 	})
 	if err != nil {
 		return c.failure(err, w)

@@ -9,4 +9,5 @@
 - **Not changed:** Another process must name the penalty again, as the guide says. A promise does not tell whether its penalty was asked for, or only bought
   by the fees. To demand it would raise the fees of those who never asked, beyond their `maxGasPrice`.
 - **Cost:** That memory. The missed leg of a swap keeps the counterparty as its beneficiary, if that was the promise's.
-- **Test:** `TestARenewalOfOneMissedLegKeepsItsBundlesCover`, and one in `sdk/test/unknown.test.ts`.
+- **Test:** `TestARenewalOfOneMissedLegKeepsItsBeneficiaryAndDemandsNoPenalty`, and one in `sdk/test/unknown.test.ts`.
+- **Later:** Only a whole bundle keeps its penalty: see [4786](4786-a-renewal-pays-past-its-limit.md).

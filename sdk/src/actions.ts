@@ -107,15 +107,16 @@ export type KeelhaulActions = {
    *
    * Without `calls`, no part of a bundle is sent alone, unless the rest has landed. So the error is `malformed` if another sender's
    * leg is given, if the promise of bound legs has others that have not landed, or if nothing shows that bound legs are a whole
-   * bundle. Bound legs are bound again, and keep the beneficiary of their promise. They keep the penalty that was asked for them if this
-   * client has signed them, since a promise does not tell that.
+   * bundle. Bound legs are bound again, and keep the beneficiary of their promise. A whole bundle keeps the penalty that was asked for it
+   * if this client has signed it. For that, a leg pays at most a wei more than its original, unless `maxGasPrice` is given, which goes only
+   * without `calls`. The rest of a bundle gets the penalty that its fees buy.
    *
    * A promise cannot be withdrawn, so originals that have one win unless it breaks. This returns only if the new
    * transactions have won. Otherwise it throws a `NotReplacedError`: with `already_included` if an original has landed, and
    * with `outcome_unknown` if the new ones may still land after a minute, or once `signal` aborts. After that error, do not
    * pay anew with other nonces. Pass the originals and its `replacement.txs` to `getFates`, or to `replace` or `cancel` again.
    */
-  replace(parameters: SendOptions & Originals & { calls?: readonly Call[] }): Promise<Replacement>
+  replace(parameters: SendOptions & Originals & { calls?: readonly Call[]; maxGasPrice?: bigint }): Promise<Replacement>
   /**
    * Is `replace` with transfers of nothing to the account itself, for which only the fees are paid. It also cancels what is
    * left of a bundle of which some legs have landed.
@@ -251,10 +252,10 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
         async ({ txs, account, maxGasPrice, signal }) => (await replacer(txs, account)).cancel(maxGasPrice, signal),
         ['txs', 'account', 'maxGasPrice', 'signal'],
       ),
-      replace: withReason(async ({ txs, account, calls: given, signal, ...rest }) => {
+      replace: withReason(async ({ txs, account, calls: given, signal, maxGasPrice, ...rest }) => {
         const calls = given && cloneCalls(given)
         const { options, onSigned } = cloneSendOptions(rest, [])
-        return (await replacer(txs, account)).replace(calls, { ...options, onSigned, bind: rest.bind }, signal)
+        return (await replacer(txs, account)).replace(calls, { ...options, onSigned, bind: rest.bind, maxGasPrice }, signal)
       }),
       getFates: withReason(async ({ txs }) => {
         const watch = await watchOf(services, txs)
@@ -279,7 +280,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       getPayouts: withReason(({ address }) => payer.payouts(address), ['address']),
       withdraw: withReason(
         ({ account, ...options }) => withdrawer.withdraw(localAccount(account, 'withdraw needs a local account; any other can send withdrawalCall'), options),
-        ['account', 'chain', 'amount', 'nonce', 'tag', 'txHash'],
+        ['account', 'chain', 'amount', 'nonce', 'tag', 'txHash', 'maxGasPrice'],
       ),
       waitForWithdrawal: withReason((p) => withdrawer.wait(p.withdrawal, p.signal), ['withdrawal', 'signal']),
       getWithdrawals: withReason(({ chain, address }) => withdrawer.list(chain, address), ['chain', 'address']),

@@ -46,6 +46,8 @@ async function termsOfWholeBundle({ gateways, findPromise }: Lookups, txs: Hex[]
     })
     if (!status && isMarked) break
     if (!status?.promise.legs.every(({ txHash }, j) => hashes.includes(txHash) || status.legs?.[j] === 'landed')) throw partOfBundle()
+    // The fees of all legs together have bought the penalty.
+    if (status.promise.legs.some(({ txHash }) => !hashes.includes(txHash))) terms.penalty = terms.minPenalty = undefined
     terms.beneficiary ??= status.promise.beneficiary
   }
   return terms

@@ -1,7 +1,7 @@
 // Nothing can take a signed transaction back, but a chain uses each nonce once. So `cancel` and `replace` sign other
 // transactions with the same nonces, and report which ones a final block has. See journal/cancel-and-replace.md.
 import { type Hash, type Hex, isAddressEqual, type LocalAccount, parseTransaction } from 'viem'
-import { max } from './amounts.js'
+import { max, min } from './amounts.js'
 import { hasFixedEnd } from './blocks.js'
 import { bindingGas, isBound } from './bundle.js'
 import { isRelative } from './clock.js'
@@ -9,7 +9,7 @@ import type { EndpointPool } from './endpoint-pool.js'
 import { asKeelhaulError, isOver, isReason, isTransient, KeelhaulError, type Reason } from './errors.js'
 import { type Fate, FateWatch, type NonceUse, type Watched } from './fates.js'
 import type { Fees } from './fees.js'
-import { minGas } from './gas.js'
+import { headerBaseFee, minGas } from './gas.js'
 import type { Gateways } from './gateways.js'
 import type { TransactionStatus } from './history.js'
 import { chainById } from './network.js'
@@ -128,8 +128,10 @@ class Replacer {
     return this.run({ options: { bind: false }, mayBePartial: true }, signal)
   }
 
-  async replace(given: readonly Call[] | undefined, options: SendOptions, signal: AbortSignal | undefined): Promise<Replacement> {
-    const calls = cloneCalls(given ?? this.targets.map(callOf))
+  async replace(given: readonly Call[] | undefined, { maxGasPrice, ...asked }: RenewalOptions, signal: AbortSignal | undefined): Promise<Replacement> {
+    if (given && maxGasPrice !== undefined) throw new KeelhaulError('malformed', 'malformed: with calls, give maxGasPrice in each call')
+    const calls = cloneCalls(given ?? this.targets.map((target) => ({ ...callOf(target), maxGasPrice })))
+    let options: SendOptions = asked
     if (calls.length !== this.targets.length || calls.some(({ chain }, i) => chain !== this.targets[i]?.use.chain)) {
       const advice = 'give one call for each nonce of the originals, in their order and on the same chain'
       throw new KeelhaulError('malformed', `malformed: ${advice}`)
@@ -141,12 +143,24 @@ class Replacer {
       if (hasOtherSenders) await this.watch.refresh()
       if (hasOtherSenders && (!given || this.hasOthersLegLanded())) throw partOfBundle()
       if (!given) options = await renewalOptions(this.services, this.account.address, this.targets.map(({ tx }) => tx), options)
+      if (options.penalty != null && asked.penalty == null && maxGasPrice === undefined) await this.keepPrices()
     } catch (error) {
       // A leg that has landed matters more than the error. Any that is not looked up stays open.
       if (!hasOtherSenders) await this.watch.refresh().catch(() => {})
       return this.outcome(error)
     }
     return this.run({ options, mayBePartial: false }, signal)
+  }
+
+  /** Limits the calls to what outbids their originals. Nothing tells the originals' limits, and a penalty lifts the default one. */
+  private async keepPrices() {
+    const network = await this.services.gateways.network()
+    this.calls = this.targets.map(({ tx }, i) => {
+      const { gasPrice = 0n, maxFeePerGas = gasPrice, maxPriorityFeePerGas = gasPrice } = parseTransaction(tx)
+      const chain = network.chains.find(({ chainId }) => chainId === chainIdOf(tx))
+      const paid = chain ? min(maxFeePerGas, headerBaseFee(chain) + maxPriorityFeePerGas) : maxFeePerGas
+      return { ...(this.calls[i] as Call), maxGasPrice: paid + 1n }
+    })
   }
 
   /** Sends the calls until they have a promise or cannot get one, and waits for the winner. */
@@ -267,6 +281,8 @@ class Replacer {
     throw error('nonce_too_low', 'other transactions of the account have used the nonces')
   }
 }
+
+type RenewalOptions = SendOptions & { maxGasPrice?: bigint }
 
 /** `mayBePartial` is set if some of the calls may be sent without the others. */
 type Plan = { options: SendOptions; mayBePartial: boolean }

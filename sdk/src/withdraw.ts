@@ -32,6 +32,8 @@ export type WithdrawOptions = {
   tag?: bigint
   /** Beside `tag`, the hash of that error's `txs[0]`. It tells that the withdrawal was made even once its chain is pruned or removed. */
   txHash?: Hash
+  /** The highest price per gas to pay, in wei. @default 100 gwei */
+  maxGasPrice?: bigint
 }
 
 /** Ether on its way from a chain to its sender's balance in the ledger. */
@@ -99,7 +101,7 @@ export class Withdrawer {
 
   /** Makes a withdrawal. An account's calls on one chain take turns, so that each gets a nonce of its own. */
   async withdraw(signer: LocalAccount, given: WithdrawOptions): Promise<Withdrawal> {
-    const { chain, amount, nonce = 0, tag, txHash } = withBigints(given, 'tag')
+    const { chain, amount, nonce = 0, tag, txHash, maxGasPrice } = withBigints(given, 'tag')
     const isRepeat = given.nonce !== undefined
     if (typeof amount !== 'bigint' || amount <= 0n || !(typeof nonce === 'bigint' || Number.isSafeInteger(nonce)) || nonce < 0)
       throw new KeelhaulError('malformed', 'malformed: amount is a bigint above zero, and nonce a whole number')
@@ -111,12 +113,12 @@ export class Withdrawer {
     return this.unknown.inTurn(fresh.account, async () => {
       const call = isRepeat ? this.unknown.recall(fresh, (earlier) => earlier.amount === amount) : { ...fresh, tag: 1n + randomBelow(feeChoices - 1n) }
       if (call.amount !== amount) throw new KeelhaulError('malformed', `malformed: the withdrawal with that nonce and tag is of ${call.amount} wei`)
-      return this.unknown.attempt(call, () => this.attempt(signer, { chain, amount, isRepeat, txHash }, call))
+      return this.unknown.attempt(call, () => this.attempt(signer, { chain, amount, isRepeat, txHash, maxGasPrice }, call))
     })
   }
 
   /** Makes one attempt of a call. It signs a transaction only once no earlier one of the call can get a promise. */
-  private async attempt(signer: LocalAccount, { chain, amount, isRepeat, txHash }: Attempt, call: Repeatable<Request>): Promise<Withdrawal> {
+  private async attempt(signer: LocalAccount, { chain, amount, isRepeat, txHash, maxGasPrice }: Attempt, call: Repeatable<Request>): Promise<Withdrawal> {
     const { gateways, fees } = this.services
     const { available, withdrawals: [listed] } = await this.list(chain, signer.address, call.nonce)
     if (!isRepeat) call.nonce = BigInt(await gateways.heldNonces.free(chain, signer.address))
@@ -147,7 +149,7 @@ export class Withdrawer {
     // A repeat may sign the very transaction whose promise has broken.
     const options = isRepeat ? { salt: toHex(randomBelow(1n << 64n), { size: 32 }) } : {}
     const own = { nonces: [{ nonce: Number(call.nonce), tag: call.tag ?? 0n }], calledMs: performance.now() }
-    return new Pipeline(gateways, fees, signer).send([{ chain, value: amount, ...withdrawalCall }], options, own).then(made, (error: KeelhaulError) => {
+    return new Pipeline(gateways, fees, signer).send([{ chain, value: amount, maxGasPrice, ...withdrawalCall }], options, own).then(made, (error: KeelhaulError) => {
       if (isReason(error, 'outcome_unknown') && error.txs) call.sent = { ...options, txs: error.txs }
       return explain(error)
     })
@@ -226,7 +228,7 @@ export class Withdrawer {
 }
 
 /** `isRepeat` is set if the caller has named the nonce. */
-type Attempt = { chain: string; amount: bigint; isRepeat: boolean; txHash: Hash | undefined }
+type Attempt = { chain: string; amount: bigint; isRepeat: boolean; txHash: Hash | undefined; maxGasPrice: bigint | undefined }
 
 /** A wait ends once `signal` aborts, or `performance.now()` reaches `endMs`. */
 type Limits = { signal?: AbortSignal | undefined; endMs?: number }

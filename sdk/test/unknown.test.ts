@@ -1,7 +1,7 @@
 import { bindBundle, type KeelhaulError, serializeReceipt, type Withdrawal } from '@keelhaul/sdk'
 import assert from 'node:assert/strict'
 import { describe, test } from 'node:test'
-import { type Address, type Hash, type Hex, keccak256, zeroHash } from 'viem'
+import { type Address, type Hash, type Hex, keccak256, parseTransaction, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { isBound } from '../src/bundle.js'
 import { domain, network as described, signer, txs } from './mock-network.js'
@@ -199,7 +199,7 @@ test('a renewal keeps the terms that its client has bound', async (t) => {
   assert.deepEqual(renewed, [terms])
 })
 
-test("a renewal of one missed leg keeps its bundle's cover", async (t) => {
+test("a renewal of one missed leg keeps its bundle's beneficiary, and demands no penalty", async (t) => {
   const network = new TinyNetwork()
   let status: unknown = null
   const gateway = await network.serve(t, { keelhaul_getTransactionStatus: () => status })
@@ -212,7 +212,26 @@ test("a renewal of one missed leg keeps its bundle's cover", async (t) => {
     network.landed.length = 1
     await client.replace({ txs, onSigned: ({ beneficiary, minPenalty }) => void renewed.push({ beneficiary, minPenalty }) })
   }
-  assert.deepEqual(renewed, [terms, { beneficiary: another, minPenalty: undefined }])
+  assert.deepEqual(renewed, [1, 2].map(() => ({ beneficiary: another, minPenalty: undefined })))
+})
+
+test('a renewal pays no more than its original for a remembered penalty, unless it is given a limit', async (t) => {
+  const network = new TinyNetwork()
+  network.refuseWrites('insufficient_funds')
+  const [keelhaul, gwei] = [connect(await network.serve(t)), 10n ** 9n]
+  const calls = [1, 2].map(() => ({ chain: '1', to, maxGasPrice: gwei }))
+  const txs = (await endOf(keelhaul.send({ calls, penalty: 10n ** 17n, minPenalty: 7n })))?.txs ?? []
+  const prices: bigint[] = []
+  const onSigned = (request: { txs: readonly Hex[] }) => void prices.push(...request.txs.map((tx) => (parseTransaction(tx).maxFeePerGas ?? 0n) / gwei))
+  await endOf(keelhaul.replace({ txs, onSigned }))
+  await endOf(keelhaul.replace({ txs, onSigned, maxGasPrice: 3n * gwei }))
+  assert.deepEqual(prices, [1n, 1n, 3n, 3n])
+})
+
+test('a withdrawal pays up to its maxGasPrice', async (t) => {
+  const network = new TinyNetwork()
+  await connect(await network.serve(t)).withdraw({ chain: '1', amount: 1n, maxGasPrice: 5n }).catch(() => {})
+  assert.equal(parseTransaction(network.asked[0] as Hex).maxFeePerGas, 5n)
 })
 
 test('each cancellation signs a transaction of its own', async (t) => {
