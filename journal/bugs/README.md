@@ -1353,6 +1353,7 @@ The command removes the last three from a bug that is no longer open.
 | 4785 | [The stream of results does not take back a change of a revert's data alone](4785-revert-data-is-not-taken-back.md) | open |
 | 4786 | [`replace` of a missed leg pays 790 times its call's `maxGasPrice`](4786-a-renewal-pays-past-its-limit.md) | fixed |
 | 4787 | [No client can withdraw at over 100 gwei](4787-no-withdrawal-over-100-gwei.md) | fixed |
+| 4788 | [Requests behind a trial get `unavailable` in a slow restart of its chain](4788-requests-behind-a-trial-in-a-restart.md) | fixed |
 | 4810 | [A damaged manifest leaves old values in an engine, and a seal makes one final](4810-a-damaged-manifest-leaves-old-values.md) | fixed |
 | 4811 | [Two missing tries make the library's workers race](4811-two-missing-tries-race-in-the-library.md) | fixed |
 | 4812 | [A wrong clock at settlement's leader dates the record](4812-settlements-clock-dates-a-payout-a-year-ahead.md) | fixed |

@@ -74,6 +74,25 @@ func (l lines) join(r *Request) {
 	}
 }
 
+// withWaiting returns a request, those that wait in its lines, and so on for their other lines.
+func (l lines) withWaiting(first *Request) []*Request {
+	all, isListed, isRead := []*Request{first}, map[*Request]bool{}, map[lineKey]bool{}
+	for i := 0; i < len(all); i++ {
+		for key := range all[i].keys {
+			if isRead[key] {
+				continue
+			}
+			isRead[key] = true
+			for _, r := range l[key] {
+				if r.state == inLine && !isListed[r] {
+					all, isListed[r] = append(all, r), true
+				}
+			}
+		}
+	}
+	return all
+}
+
 // leaveLines removes a request from the front of its lines, if it is in any.
 func (q *Pipeline) leaveLines(now time.Time, r *Request) {
 	if !r.isInLines {

@@ -380,6 +380,29 @@ func TestATrialThatMeetsARestartIsMadeAgain(t *testing.T) {
 	})
 }
 
+// Guarantees: G30.
+func TestARestartCountsAsHeldForTheRequestsBehindATrial(t *testing.T) {
+	withRig(t, func(g *rig) {
+		const heartbeat = 25 * time.Millisecond
+		g.isDown.Store(true)
+		g.trialTime[0] = 2 * time.Second
+		tried, payment := g.send(call{isTried: true}), g.send(call{nonce: 1})
+		for range 3 * time.Second / heartbeat {
+			g.pass(heartbeat)
+			g.Hear(time.Now(), &protocol.Heartbeat{HasRelease6: true, Slots: []protocol.OpenSlot{{Restarting: true}}})
+		}
+		g.hear(true)
+		g.isDown.Store(false)
+		g.pass(g.trialTime[0] + 3*restartPoll)
+		g.wantSent("after the restart", tried)
+		g.answer(tried, promised)
+		g.pass(heartbeat)
+		g.wantSent("behind it", payment)
+		g.answer(payment, promised)
+		g.wantEmpty()
+	})
+}
+
 func TestATrialThatCouldNotRunIsRepeatedOnceIfTheBookHasNoOtherObjection(t *testing.T) {
 	withRig(t, func(g *rig) {
 		g.isDown.Store(true)

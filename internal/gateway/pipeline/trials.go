@@ -278,7 +278,7 @@ func (q *Pipeline) tryThroughRestarts(r *Request) (*protocol.Trial, error) {
 }
 
 // holdsForRestart reports whether one of a request's chains has been called restarting since a time, and the request may wait that
-// much longer for it. If so, that time counts as held.
+// much longer for it. If so, that time counts as held, also for the requests behind it.
 func (q *Pipeline) holdsForRestart(r *Request, since time.Time, wait time.Duration) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -287,8 +287,11 @@ func (q *Pipeline) holdsForRestart(r *Request, since time.Time, wait time.Durati
 		return false
 	}
 	wait = min(wait, maxHold-r.heldFor)
-	r.heldFor += wait
-	r.putOff(r.deadline.Add(wait))
+	for _, held := range q.lines.withWaiting(r) {
+		more := min(wait, maxHold-held.heldFor)
+		held.heldFor += more
+		held.putOff(held.deadline.Add(more))
+	}
 	return true
 }
 
