@@ -20,6 +20,8 @@ type signature struct {
 type death struct {
 	at   millis
 	term uint64
+	// first is the lowest sequence number that the death excuses without a signature.
+	first promise.Sequence
 }
 
 // signed records the first signature of each promise in an answer that a sequencer sends.
@@ -33,7 +35,9 @@ func (j *judge) signed(answer *protocol.Answer) {
 }
 
 // recordDeath records that the leader of a term is killed now.
-func (j *judge) recordDeath(term uint64) { j.deaths = append(j.deaths, death{j.now, term}) }
+func (j *judge) recordDeath(term uint64, first promise.Sequence) {
+	j.deaths = append(j.deaths, death{j.now, term, first})
+}
 
 // A pausedDecision is a pause of all sequencers that outlasts the chains' wait.
 type pausedDecision struct {
@@ -71,7 +75,7 @@ func (j *judge) checkBreakAllowed(p *trackedPromise) {
 	}
 	excusing := slices.IndexFunc(j.deaths, func(d death) bool {
 		// Only a signature shows the epoch of the entry that admitted a promise.
-		return r.began <= d.at && mayBeUndelivered(d.at) && (!signed || uint64(first.epoch) <= d.term)
+		return r.began <= d.at && mayBeUndelivered(d.at) && (signed && uint64(first.epoch) <= d.term || !signed && p.Sequence >= d.first)
 	})
 	if excusing >= 0 {
 		j.counts["broken, and undelivered at a death"]++

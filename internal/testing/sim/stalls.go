@@ -129,12 +129,16 @@ func (w *world) playInterruptions() {
 
 // playWorstDeath kills all sequencers just as a receipt has left, for the whole grace period. Few drawn deaths break a receipt.
 func (w *world) playWorstDeath() {
+	var first promise.Sequence // This death excuses no promise that the recovery from the one before has left without a receipt.
+	for _, s := range w.sequencers {
+		first = max(first, s.core.Book().NextSequence)
+	}
 	w.awaitReceipt()
 	for signed, start := len(w.judge.signatures), w.now; len(w.judge.signatures) == signed && w.now-start < resumeWithin; {
 		w.clients.burst(2)
 		w.step()
 	}
-	w.killSequencers(millis(w.Genesis.GraceBlocks)*millis(w.Genesis.SettlementBlockMs), 0)
+	w.killSequencers(millis(w.Genesis.GraceBlocks)*millis(w.Genesis.SettlementBlockMs), 0, first)
 	w.await(w.unhealthy)
 }
 
@@ -313,7 +317,7 @@ func (w *world) playDeadLeader(leader *replica) {
 	w.runFor(killAt)
 	w.note("the leader is killed during a stall", "node", leader.Name)
 	if killAt < lastDecisionsWithin && w.outlastsTheChainsWait(longest) {
-		w.judge.recordDeath(leader.log.Term())
+		w.judge.recordDeath(leader.log.Term(), 0)
 	}
 	w.outage(leader.node, true, between(w.planRand, 1, 3000))
 	w.runFor(longest - killAt)
@@ -331,17 +335,17 @@ func (w *world) playAllKilled() {
 	lasts := between(w.planRand, 200, 5000)
 	spread := pick[millis](w.planRand, 50, 0, 300)
 	w.runToJustAfterDecision("all are killed")
-	w.killSequencers(lasts, spread)
+	w.killSequencers(lasts, spread, 0)
 }
 
-// killSequencers kills all sequencers. Each restarts after lasts, and up to spread more.
-func (w *world) killSequencers(lasts, spread millis) {
+// killSequencers kills all sequencers. Each restarts after lasts, and up to spread more. first is as in death.
+func (w *world) killSequencers(lasts, spread millis, first promise.Sequence) {
 	var term uint64
 	for _, s := range w.sequencers {
 		term = max(term, s.log.Term())
 	}
 	if w.outlastsTheChainsWait(lasts + spread) {
-		w.judge.recordDeath(term)
+		w.judge.recordDeath(term, first)
 	}
 	for _, s := range w.sequencers {
 		w.outage(s.node, true, lasts+between(w.planRand, 0, spread))
