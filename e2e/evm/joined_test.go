@@ -39,6 +39,8 @@ type callLog struct {
 	mu       sync.Mutex
 	receipts []*promise.Receipt
 	shown    []promise.Leg // those that a read has found in their place
+	// garbled is the engine whose disk may have damage. It can report that at any time, until it is wiped.
+	garbled string
 }
 
 // TestAJoinedChainKeepsItsHistoryThroughFaultsAndLeaves has a user call a joined chain, and read its past, without a pause. Each
@@ -144,8 +146,11 @@ func (d *callLog) keepReading(ctx context.Context) {
 func (d *callLog) read(url string, leg promise.Leg) error {
 	var receipt *types.Receipt
 	var tx *struct{ Nonce hexutil.Uint64 }
-	if err := errors.Join(jsonrpc.Call(d.t.Context(), url, &receipt, "eth_getTransactionReceipt", leg.TxHash),
-		jsonrpc.Call(d.t.Context(), url, &tx, "eth_getTransactionByHash", leg.TxHash)); err != nil {
+	err := jsonrpc.Call(d.t.Context(), url, &receipt, "eth_getTransactionReceipt", leg.TxHash)
+	if err == nil && receipt != nil { // An error of this call must not hide a null of that one.
+		err = jsonrpc.Call(d.t.Context(), url, &tx, "eth_getTransactionByHash", leg.TxHash)
+	}
+	if err != nil {
 		return err
 	}
 	if receipt == nil || tx == nil {
@@ -187,7 +192,9 @@ func (d *callLog) suffer(faults []devnet.Fault) {
 	var undos []func(context.Context) error
 	for _, fault := range faults {
 		if fault.Do == "garble" {
-			fault.Do, garbled = "kill", fault.Target
+			fault.Do, garbled, d.garbled = "kill", fault.Target, fault.Target
+		} else if fault.Do == "wipe" && fault.Target == d.garbled {
+			d.garbled = ""
 		}
 		_, undo, err := d.Inject(t.Context(), fault)
 		must(t, err)
@@ -202,8 +209,8 @@ func (d *callLog) suffer(faults []devnet.Fault) {
 	d.awaitCalls()
 	restartedAt := time.Now()
 	harness.Eventually(t, "every node is ready", func() error {
-		if garbled != "" && time.Since(restartedAt) > 10*time.Second {
-			d.restartDamaged(garbled)
+		if d.garbled != "" && time.Since(restartedAt) > 10*time.Second {
+			d.restartDamaged(d.garbled)
 			restartedAt = time.Now()
 		}
 		for _, node := range d.Nodes() {
