@@ -7,3 +7,5 @@
 - **Fix:** Every model has the true pace, and its first heartbeat in its first step, as before. No bound has changed. [grants.md](../grants.md#at-the-true-pace) has the changes to the grants.
 - **Cost:** The slack for starved gateways grows half as fast. That was not measured on real nodes.
 - **Test:** The models in `internal/gateway/pipeline`, five of which fail without the fix.
+- **What remains:** The bounds hold only for some phases of the heartbeat. With it 0, 7, 13 or 19 ms after each 25th, and one more in the first step, one or two
+  models missed a bound each time. One refused 249 calls below the capacity, and the others waited too long. See [the review](../runs/review-of-the-later-fixes-of-release-7.md).

@@ -1377,5 +1377,6 @@ The command removes the last three from a bug that is no longer open.
 | 4926 | [`keelhaul up` never gets ready with a low `address_rate`](4926-up-uses-up-a-low-rate.md) | fixed |
 | 4927 | [Long queries of the record run on after their client has left](4927-queries-outlive-their-clients.md) | fixed |
 | 4928 | [Each page of a settlement block decodes the whole block](4928-each-page-decodes-a-whole-block.md) | fixed |
+| 4990 | [The test of a joined chain hangs if its engine reports damage late](4990-a-late-report-of-damage-hangs-a-test.md) | fixed |
 
 <!-- end of generated -->
