@@ -55,3 +55,37 @@ func TestAWalletIsPaidForAPromiseThatAnOverrideHasLost(t *testing.T) {
 	}
 	equal(t, "what was paid", g.paidTo(t, alice), kept.Promise.Penalty.Dec())
 }
+
+// TestAWalletIsPaidForAPromiseThatASuccessorHasLost destroys every copy of a payment that was promised while settlement was down.
+// The operator then stops the gateway, which has heard the leader until the end.
+// Guarantees: G34.
+func TestAWalletIsPaidForAPromiseThatASuccessorHasLost(t *testing.T) {
+	t.Parallel()
+	dir, port := harness.Reserve(t)
+	network, err := devnet.Up(t.Context(), devnet.Options{Dir: dir, Port: port, Binary: harness.Binary, Genesis: func(g *genesis.Genesis) {
+		g.Chains, g.SlotMs = g.Chains[:2], 500
+	}})
+	check(t, err)
+	t.Cleanup(func() { check(t, network.Stop()) })
+	fail := func(how, target string) {
+		_, _, err := network.Inject(t.Context(), devnet.Fault{Do: how, Target: target})
+		check(t, err)
+	}
+	g := connect(t, network.Config.Of(config.Gateway)[0].URL())
+	kept := g.promise(t, bundle(g.newAccount().nextTx(ferrow)))
+	g.checkHonored(t, kept)
+	for _, member := range network.Config.Names(config.Settlement) {
+		fail("kill", member)
+	}
+	alice := g.newAccount()
+	call[common.Hash](t, g.url+"/chain/ferrow", "eth_sendRawTransaction", bundle(alice.nextTx(ferrow)).Txs[0])
+	fail("wipe", "ferrow")
+	check(t, network.Stop())
+
+	succeeds(t, "recover", "apply", "--dir", dir, "--successor", "--lose-chain-blocks")
+	g, _ = resume(t, dir, port)
+	for deadline := time.Now().Add(time.Minute); g.paidTo(t, alice) == "0" && time.Now().Before(deadline); {
+		time.Sleep(200 * time.Millisecond)
+	}
+	equal(t, "what was paid", g.paidTo(t, alice), kept.Promise.Penalty.Dec())
+}

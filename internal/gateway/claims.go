@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -26,6 +27,17 @@ func (g *gateway) keepReceipts(results []pipeline.Result) {
 		answers = append(answers, unrecorded.Answer{Sequence: o.Sequence(), Statement: o.Statement, Proof: o.Proof, Batch: &r.Batches[o.Batch]})
 	}
 	g.unrecorded.Keep(answers)
+}
+
+// startClaiming runs claimLostReceipts until stop is called, which waits until the last receipts are saved.
+func (g *gateway) startClaiming(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var claiming sync.WaitGroup
+	claiming.Go(func() { g.claimLostReceipts(ctx) })
+	return func() {
+		cancel()
+		claiming.Wait()
+	}
 }
 
 // claimLostReceipts claims the receipts that an override may have lost, until ctx ends.

@@ -33,7 +33,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	if err := g.unrecorded.Load(); err != nil {
 		n.Logger.Warn("cannot read the saved receipts; after an override, their holders must claim them", "err", err)
 	}
-	go g.claimLostReceipts(ctx)
+	defer g.startClaiming(ctx)()
 	ports := nodecall.StartProbing(ctx, n.Net, n.Name, config.ChainRole, config.Settlement, config.Oracle)
 	n.Status = func() (bool, map[string]any) {
 		leader, epoch := g.Leader()

@@ -73,6 +73,11 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 				nodes = append(nodes, node)
 			}
 		}
+		for _, node := range p.next.Of(config.Gateway) {
+			if len(p.record.nodeDirs[node.Name]) > 0 {
+				nodes = append(nodes, node)
+			}
+		}
 	}
 	for _, node := range p.next.Of(config.ChainRole) {
 		chain := p.rules().ChainOfNode(node.Name)
@@ -84,7 +89,7 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 		dir := dirOf(node)
 		err := errors.Join(ctx.Err(), disk.MakeDir(in.fsys, dir))
 		switch {
-		case err != nil:
+		case err != nil, node.Role == config.Gateway:
 		case node.Role == config.Settlement:
 			err = p.writeMember(in.fsys, dir)
 		case node.Role == config.Oracle:
@@ -97,7 +102,7 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 				err = p.carried[chain].Write(in.fsys, dir, p.next.Tuning.RetainMiB<<20)
 			}
 		}
-		if err == nil {
+		if err == nil && node.Role != config.Gateway {
 			err = p.writePages(in.fsys, dir)
 		}
 		for _, old := range slices.Backward(p.record.nodeDirs[node.Name]) {

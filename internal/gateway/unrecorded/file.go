@@ -16,8 +16,9 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// An override may come long after the sequencers were lost, and the gateway may restart meanwhile. So a Keeper saves what it holds
-// once no leader has been heard for a while. It writes nothing while the network serves, but to empty that file again.
+// An override or a successor may come long after the loss, and the gateway may restart meanwhile. So a Keeper saves what it holds
+// when it stops, and once it has heard of no leader or no new promise for a while. It writes nothing while the network serves, but to
+// empty that file again. keelhaul recover carries the file into a successor, which begins with an override.
 
 // FileName is that of the file, in a gateway's data directory.
 const FileName = "unrecorded-receipts"
@@ -68,9 +69,10 @@ func (k *Keeper) Load() error {
 }
 
 // updateFile saves the receipts if they are in danger, and empties the file once none of its receipts is left.
-func (k *Keeper) updateFile() error {
+func (k *Keeper) updateFile(isStopping bool) error {
 	k.mu.Lock()
-	saves := k.hasNews && time.Since(k.heardAt) >= saveAfter
+	isInDanger := isStopping || time.Since(k.heardAt) >= saveAfter || time.Since(k.keptAt) >= saveAfter
+	saves := k.hasNews && isInDanger && k.count+len(k.lost) > 0
 	isSettled := k.savedUpTo > 0 && len(k.lost) == 0 && (len(k.kept) == 0 || k.kept[0][0].Sequence > k.savedUpTo)
 	var held [][]Answer
 	if saves {

@@ -1,5 +1,5 @@
-// Package unrecorded claims the receipts that a gateway has given, and whose statements an override may have lost. A plain wallet
-// holds no receipt, so nobody else could claim its penalty.
+// Package unrecorded claims the receipts that a gateway has given, and whose statements an override or a successor may have lost. A
+// plain wallet holds no receipt, so nobody else could claim its penalty.
 //
 // A Keeper holds each receipt until the leader says that the record has its statement. Nothing waits for it.
 package unrecorded
@@ -46,9 +46,9 @@ type Keeper struct {
 	count int
 	// lost has the answers that are to be claimed, oldest first.
 	lost []Answer
-	// heardAt is the time of the last heartbeat, and hasNews is set if Keep has been called since the last save.
-	heardAt time.Time
-	hasNews bool
+	// heardAt is the time of the last heartbeat, and keptAt that of the last Keep. hasNews is set if that came after the last save.
+	heardAt, keptAt time.Time
+	hasNews         bool
 
 	fsys disk.FS
 	path string
@@ -69,6 +69,7 @@ func (k *Keeper) Keep(answers []Answer) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.kept, k.count, k.hasNews = append(k.kept, answers), k.count+len(answers), true
+	k.keptAt = time.Now()
 	for k.count > maxKept {
 		k.dropOldest()
 	}
@@ -98,20 +99,26 @@ func (k *Keeper) Hear(now time.Time, leader *protocol.Heartbeat) {
 // Run claims the lost receipts until ctx ends, and repeats each claim until settlement has decided it. It also keeps the file.
 func (k *Keeper) Run(ctx context.Context, log *slog.Logger, claim func(context.Context, *Answer) error) {
 	for {
-		round := k.takeLost()
+		var round []Answer
+		if ctx.Err() == nil {
+			round = k.takeLost()
+		}
 		undecided := claimAll(ctx, log, round, claim)
 		k.mu.Lock()
 		k.lost = slices.Insert(k.lost, 0, undecided...)
 		k.mu.Unlock()
-		if err := k.updateFile(); err != nil {
+		isStopping := ctx.Err() != nil
+		if err := k.updateFile(isStopping); err != nil {
 			log.Warn("cannot save the last receipts; keep this gateway running until the sequencers serve", "err", err)
+		}
+		if isStopping {
+			return
 		}
 		if len(round) > 0 && len(undecided) == 0 {
 			continue
 		}
 		select {
 		case <-ctx.Done():
-			return
 		case <-time.After(pause):
 		}
 	}

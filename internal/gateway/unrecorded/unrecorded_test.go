@@ -108,6 +108,33 @@ func TestReceiptsOutliveTheGatewayUntilTheyAreClaimed(t *testing.T) {
 	})
 }
 
+func TestReceiptsAreSavedAtAStopAndWhileSettlementIsDownAlthoughTheLeaderIsHeard(t *testing.T) {
+	for _, isKilled := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			fsys := memfs.New()
+			k := New(fsys, "/")
+			keep(k, 2)
+			k.Hear(time.Now(), &protocol.Heartbeat{Recorded: 1})
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			go k.Run(ctx, slog.New(slog.DiscardHandler), nil)
+			synctest.Wait()
+			if !isKilled {
+				stop()
+			}
+			for range saveAfter/pause + 1 {
+				time.Sleep(pause)
+				k.Hear(time.Now(), &protocol.Heartbeat{Recorded: 1})
+			}
+			synctest.Wait()
+			next := New(fsys.Restart(), "/")
+			if err := next.Load(); err != nil || next.count != 1 {
+				t.Errorf("if killed is %t, %d receipts are saved: %v", isKilled, next.count, err)
+			}
+		})
+	}
+}
+
 func TestAReceiptIsClaimedAlthoughItsGatewayDiedWithTheSequencers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fsys := memfs.New()
