@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"hash/crc32"
+	"math/big"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
@@ -112,6 +116,10 @@ func TestTheSearchAmongCopiesIsBoundedAndReturnsOnlyAMatch(t *testing.T) {
 func mendsAlternatingDamage(seed byte, sectors, sector int) bool {
 	source, record := rand.NewChaCha8([32]byte{seed}), make([]byte, sectors*sector)
 	_, _ = source.Read(record)
+	return mendsAlternatingDamageTo(record, source, sector)
+}
+
+func mendsAlternatingDamageTo(record []byte, source *rand.ChaCha8, sector int) bool {
 	copies, random := [][]byte{slices.Clone(record), slices.Clone(record)}, rand.New(source)
 	for at := 0; at < len(record); at += sector {
 		_, _ = source.Read(copies[random.IntN(2)][at : at+sector])
@@ -125,6 +133,31 @@ func TestARecordIsMendedIfDozensOfItsSectorsEachSurviveOnce(t *testing.T) {
 	for seed := range byte(50) {
 		if !mendsAlternatingDamage(seed, 24, sectorBytes) || !mendsAlternatingDamage(seed, 24, pageBytes) {
 			t.Errorf("seed %d: the record is gone, although each of its bytes is on some disk", seed)
+		}
+	}
+}
+
+// Each transfer has another recipient, amount and signature.
+// Guarantees: G23.
+func TestARecordOfTransactionsIsMendedIfHundredsOfItsSectorsEachSurviveOnce(t *testing.T) {
+	for seed := range byte(20) {
+		source := rand.NewChaCha8([32]byte{seed})
+		random := func(n int) *big.Int {
+			b := make([]byte, n)
+			must(source.Read(b))
+			return new(big.Int).SetBytes(b)
+		}
+		var record []byte
+		for len(record) < 512*sectorBytes {
+			record = append(record, must(types.NewTx(&types.DynamicFeeTx{
+				ChainID: big.NewInt(7001), Nonce: random(1).Uint64(), GasTipCap: random(3), GasFeeCap: random(4), Gas: 21000,
+				To: new(common.BigToAddress(random(20))), Value: random(7), V: big.NewInt(int64(len(record) & 1)), R: random(32), S: random(32),
+			}).MarshalBinary())...)
+		}
+		for _, size := range [][2]int{{64, sectorBytes}, {512, sectorBytes}, {64, pageBytes}} {
+			if !mendsAlternatingDamageTo(record[:size[0]*size[1]], source, size[1]) {
+				t.Errorf("seed %d: %d sectors of %d bytes are not mended", seed, size[0], size[1])
+			}
 		}
 	}
 }

@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"math"
 	"slices"
 )
 
@@ -11,10 +13,39 @@ import (
 // maxSwaps is how many choices the equations may settle. The other bits make a false solution less likely.
 const maxSwaps = 30
 
+// With more choices than that, the contents must tell. Transactions repeat their fields, and garbage does not. So each sector comes
+// from the copy with the commonest bytes, and the equations settle only the closest calls. maxDoubts leaves 16 bits to check that.
+const maxDoubts = 16
+
 // A swap takes one stretch of a record from another copy.
 type swap struct {
 	start int
 	bytes []byte
+	// lag is by how much its bytes are less likely than those that it replaces.
+	lag float64
+}
+
+// odds has the logarithm of how often each byte occurs.
+type odds [256]float64
+
+func oddsIn(copies [][]byte) *odds {
+	var o odds
+	for _, c := range copies {
+		for _, b := range c {
+			o[b]++
+		}
+	}
+	for b := range o {
+		o[b] = math.Log1p(o[b])
+	}
+	return &o
+}
+
+func (o *odds) of(piece []byte) (sum float64) {
+	for _, b := range piece {
+		sum += o[b]
+	}
+	return sum
 }
 
 // Solve is the last resort after Combine. mismatch returns the bits in which a record's CRC differs from the right one. If no
@@ -23,19 +54,30 @@ func Solve(copies [][]byte, mismatch func([]byte) uint32, pageStarts ...int) []b
 	s := newSplicer(copies, nil)
 	isSettled := s.settle()
 	s.findGaps(isSettled)
-	for _, edges := range [][]int{pageStarts, s.edgesOfDamage(isSettled)} {
-		for _, size := range []int{pageBytes, sectorBytes} {
-			s.setCuts(edges, size)
-			if record, swaps := s.swaps(); len(swaps) <= maxSwaps && applySolution(record, swaps, mismatch) {
-				return record
+	o := oddsIn(copies)
+	for _, guesses := range []bool{false, true} {
+		for _, edges := range [][]int{pageStarts, s.edgesOfDamage(isSettled)} {
+			for _, size := range []int{pageBytes, sectorBytes} {
+				s.setCuts(edges, size)
+				record, swaps := s.swaps(o)
+				if guesses != (len(swaps) > maxSwaps) {
+					continue
+				}
+				if guesses {
+					slices.SortStableFunc(swaps, func(a, b swap) int { return cmp.Compare(a.lag, b.lag) })
+					swaps = swaps[:maxDoubts]
+				}
+				if applySolution(record, swaps, mismatch) {
+					return record
+				}
 			}
 		}
 	}
 	return nil
 }
 
-// swaps returns a record with the first choice for each sector of each gap, and all other choices.
-func (s *splicer) swaps() (record []byte, swaps []swap) {
+// swaps returns a record with the likeliest choice for each sector of each gap, and all other choices.
+func (s *splicer) swaps(o *odds) (record []byte, swaps []swap) {
 	record = slices.Clone(s.record)
 	for _, g := range s.gaps {
 		end := g.end
@@ -46,9 +88,10 @@ func (s *splicer) swaps() (record []byte, swaps []swap) {
 					distinct = append(distinct, piece)
 				}
 			}
+			slices.SortStableFunc(distinct, func(a, b []byte) int { return cmp.Compare(o.of(b), o.of(a)) })
 			copy(record[start:], distinct[0])
 			for _, piece := range distinct[1:] {
-				swaps = append(swaps, swap{start, piece})
+				swaps = append(swaps, swap{start, piece, o.of(distinct[0]) - o.of(piece)})
 			}
 			end = start
 		}
