@@ -184,6 +184,38 @@ func TestOneMemberAloneCannotGiveASuccessorItsLedger(t *testing.T) {
 	}
 }
 
+// The page is the true one. The member's word that it was still the last a day later is false.
+// Guarantees: G37.
+func TestOneMembersWordThatTheRecordWentFurtherClosesNoWindow(t *testing.T) {
+	network, dir := certifiedNetwork(t), t.TempDir()
+	g := rulestest.NewGame(t, rulestest.SmallGenesis(), t.TempDir())
+	g.PayBob(rulestest.Quay, 5)
+	network = &config.Network{Dir: network.Dir, Genesis: g.Config, Topology: network.Topology}
+	member, err := network.Identity(members[0])
+	rulestest.Must(t, err)
+	a := &protocol.Attestation{Height: g.Height + 86_400, Page: g.LastPage, Recorded: 1 << 30}
+	a.Certificate, a.Signature = member.Sign(a.Text(g.Genesis))
+	putPage(t, network, dir, a, g.Page())
+	s, err := Inspect(Sources{FS: disk.OS, Network: network, Dirs: []string{dir}})
+	rulestest.Must(t, err)
+	defer s.Close()
+	choices := consent
+	choices.Now, choices.Random = time.UnixMilli(g.Config.TimeMs), rand.Reader
+	p, err := s.Plan(t.Context(), choices)
+	if id := regexp.MustCompile(`[0-9a-f]{24}`).FindAllString(fmt.Sprint(err), 1); id != nil {
+		choices.TrustPages = id
+		p, err = s.Plan(t.Context(), choices)
+	}
+	rulestest.Must(t, err)
+	successor := rulestest.NewGame(t, p.next.Genesis, t.TempDir())
+	successor.EndBlock()
+	before := successor.Paid.Uint64()
+	successor.EndBlock(g.ClaimOf(g.Promise(7, g.Height+5, g.Leg(rulestest.Ferrow, 50, 0, 1))))
+	if paid := successor.Paid.Uint64() - before; paid != 7 {
+		t.Errorf("the last receipt is paid %d wei", paid)
+	}
+}
+
 // putPage makes dir Ferrow's, with one page.
 func putPage(t *testing.T, network *config.Network, dir string, a *protocol.Attestation, encoded []byte) {
 	var pages pagestore.Collection

@@ -31,7 +31,7 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 	state := p.record.state
 	remains := &rules.Remains{Read: p.record.read, First: p.record.first(), IntactAt: p.lastIntact().Height, NoteEther: p.noteEther}
 	if run := p.record.cashbook; run != nil {
-		remains.Height, remains.Recorded = run.Height, run.Recorded
+		remains.Height, remains.Recorded = min(run.Height, max(run.Last.Height, p.heightOfProvenBlocks())), run.Recorded
 	}
 	for chain := range p.chains {
 		history, err := p.historyOf(chain)
@@ -81,6 +81,23 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 		"signs under a new domain, which clients and contracts must be given",
 	)
 	return nil
+}
+
+// heightOfProvenBlocks returns how far the record can have been when the newest block was due that is proven final. It bounds one
+// member's word that the record went further, which would close claim windows. Any lower height is safe, as an earlier word would be.
+func (p *Plan) heightOfProvenBlocks() uint64 {
+	g, height := p.rules(), p.record.state.Height
+	fromMs := g.TimeMs
+	if last, _, _ := p.record.read(height); last != nil {
+		fromMs = int64(last.TimeMs)
+	} else if height > 0 {
+		return height
+	}
+	untilMs := fromMs
+	for chain, remains := range p.chains {
+		untilMs = max(untilMs, g.SealMs(chain, remains.LastProven()))
+	}
+	return height + uint64((untilMs-fromMs)/g.SettlementBlockMs)
 }
 
 func (p *Plan) noteLostRecord() {
