@@ -86,6 +86,7 @@ type planFlags struct {
 	End             uint64           `placeholder:"BLOCK" help:"If the anchors are lost, vouch that no later settlement block was ever final. If one was, the record forks and the bond can be slashed."`
 	Fund            *etherAmount     `placeholder:"ETHER" help:"The most that a successor pays for claims of old receipts (default: no limit for the keys in use, and the escrow and the bond for all others)."`
 	Stolen          []checkedAddress `placeholder:"ADDRESS" help:"Signing keys that were stolen. --fund then does not limit the other keys that were in use."`
+	TrustReplaced   bool             `name:"trust-replaced-keys" help:"Vouch that no signing key was stolen that has been replaced and not retired."`
 	Operator        *checkedAddress  `placeholder:"ADDRESS" help:"With --successor, its operator, if the last one's key is lost or a thief has replaced it."`
 	ClaimFor        *time.Duration   `placeholder:"TIME" help:"For how long a successor takes such claims (default: 168h). No collateral can be withdrawn meanwhile."`
 }
@@ -101,6 +102,7 @@ func (f *planFlags) choices(inPlace bool) (choices recovery.Choices, err error) 
 	choices = recovery.Choices{
 		Successor: f.Successor, LoseChainBlocks: f.LoseChainBlocks, TrustPages: f.TrustPages, IgnorePages: f.IgnorePages,
 		End: f.End, ClaimFor: claimFor, IsClaimForDefault: f.ClaimFor == nil, InPlace: inPlace, Now: time.Now(), Random: rand.Reader,
+		TrustReplacedKeys: f.TrustReplaced,
 	}
 	if f.Operator != nil {
 		if choices.Operator = common.Address(*f.Operator); !f.Successor || payments.IsReserved(choices.Operator) {

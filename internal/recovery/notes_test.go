@@ -144,6 +144,31 @@ func TestAKeyHasNoLimitUntilItIsRetired(t *testing.T) {
 	}
 }
 
+// Guarantees: G39.
+func TestNoSuccessorTrustsAReplacedKeyUnasked(t *testing.T) {
+	replaced := []common.Address{rulestest.AddressOf(rulestest.SignerKey)}
+	for name, c := range map[string]struct {
+		inUse  *ecdsa.PrivateKey
+		change func(*config.Notes, *Choices)
+		stops  bool
+	}{
+		"replaced":     {rulestest.UnlistedKey, func(*config.Notes, *Choices) {}, true},
+		"still in use": {rulestest.SignerKey, func(*config.Notes, *Choices) {}, false},
+		"retired":      {rulestest.UnlistedKey, func(n *config.Notes, _ *Choices) { n.Retired = replaced }, false},
+		"vouched for":  {rulestest.UnlistedKey, func(_ *config.Notes, c *Choices) { c.TrustReplacedKeys = true }, false},
+		"stolen":       {rulestest.UnlistedKey, func(_ *config.Notes, c *Choices) { c.Fund, c.Stolen = uint256.NewInt(1), replaced }, false},
+	} {
+		w, notes, choices := worldWithoutItsEnd(t), config.Notes{Signers: replaced}, consent
+		choices.TrustReplacedKeys = false
+		c.change(&notes, &choices)
+		w.putKey(c.inUse)
+		w.putNotes(notes)
+		if err := w.recover(choices); (err != nil) != c.stops || (c.stops && !strings.Contains(err.Error(), "--trust-replaced-keys")) {
+			t.Errorf("with a key that is %s, the recovery ends with %v", name, err)
+		}
+	}
+}
+
 func TestAKeyThatWasGivenUpHasALimitUntilItIsRegistered(t *testing.T) {
 	drawn := rulestest.AddressOf(rulestest.UnlistedKey)
 	for _, isRegistered := range []bool{false, true} {

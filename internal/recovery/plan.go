@@ -38,6 +38,8 @@ type Choices struct {
 	// it. See setFund.
 	Fund   *uint256.Int
 	Stolen []common.Address
+	// TrustReplacedKeys allows a plan without a Fund to be applied, although a key was replaced and not retired.
+	TrustReplacedKeys bool
 	// Operator, unless it is zero, becomes a successor's operator.
 	Operator common.Address
 	// ClaimFor is for how long a successor takes such claims. IsClaimForDefault says that the operator has named no time.
@@ -81,6 +83,8 @@ type Plan struct {
 	// may not come back.
 	mayEndEarly, undoesFinality bool
 	terms                       []string // what a successor does for the users of this network
+	// trustsReplacedKey is true if, by default, no fund limits a key that was replaced and not retired.
+	trustsReplacedKey bool
 
 	// engines has, by node, the directories that a successor's engines get copies of.
 	engines map[string]string
@@ -406,6 +410,9 @@ func (p *Plan) missingConsent() (flags []string) {
 	}
 	if p.undoesFinality && !p.choices.LoseChainBlocks {
 		flags = append(flags, "--lose-chain-blocks")
+	}
+	if p.trustsReplacedKey && !p.choices.TrustReplacedKeys {
+		flags = append(flags, "--trust-replaced-keys")
 	}
 	return flags
 }

@@ -123,7 +123,7 @@ func claimAll(w *world) (*rulestest.Game, uint64) {
 	return successor, paid.Uint64()
 }
 
-var consent = Choices{Successor: true, LoseChainBlocks: true, ClaimFor: time.Hour}
+var consent = Choices{Successor: true, LoseChainBlocks: true, TrustReplacedKeys: true, ClaimFor: time.Hour}
 
 func TestASuccessorAdoptsTheChainsLaterBlocksAndOpenLegs(t *testing.T) {
 	w := newWorld(t, members...)

@@ -28,9 +28,10 @@ func (p *Plan) setFund(inheritance *record.Inheritance, signers []genesis.OldSig
 	}
 	inUse, err := p.record.Network.SignersInUse(p.record.FS)
 	// A key signs on after its file is replaced. If the notes have the key, they would have its retirement too.
+	var replaced []common.Address
 	for _, s := range signers {
 		if slices.Contains(p.record.notes.Signers, s.Address) && !slices.Contains(inUse, s.Address) {
-			inUse = append(inUse, s.Address)
+			inUse, replaced = append(inUse, s.Address), append(replaced, s.Address)
 		}
 	}
 	suspects := slices.Concat(p.record.notes.Retired, p.record.notes.Discarded, p.choices.Stolen)
@@ -45,6 +46,13 @@ func (p *Plan) setFund(inheritance *record.Inheritance, signers []genesis.OldSig
 	limitsAll := p.choices.Fund != nil && len(p.choices.Stolen) == 0
 	if !limitsAll {
 		estate.Trusted = slices.DeleteFunc(inUse, func(key common.Address) bool { return slices.Contains(suspects, key) })
+	}
+	// A key is often replaced because it was stolen, and no later order could limit it.
+	for _, key := range replaced {
+		if p.choices.Fund == nil && slices.Contains(estate.Trusted, key) {
+			p.trustsReplacedKey = true
+			p.term("sets NO LIMIT for the key %s, which was replaced and not retired; if it may be stolen, add --stolen and --fund", key)
+		}
 	}
 	if fund := genesis.InEther(estate.Fund); len(estate.Trusted) == 0 {
 		p.term("pays up to %.4f ether for claims of old receipts", fund)

@@ -1313,8 +1313,8 @@ The command removes the last three from a bug that is no longer open.
 | 4700 | [A test of a pruned block raced the store's pruning](4700-a-test-of-pruning-raced-the-store.md) | fixed |
 | 4701 | [A leader that alone lost settlement closed the chains with a surety](4701-a-leader-cut-off-alone-closes-a-chain.md) | fixed |
 | 4702 | [A promise that an override has lost was paid only to a holder who claimed it](4702-a-wallet-cannot-claim-what-an-override-lost.md) | fixed |
-| 4703 | [A promise that is lost with its gateway is paid only on its holder's claim](4703-a-lost-promise-needs-a-holder.md) | open |
-| 4704 | [By default a successor pays without limit for the keys that were in use](4704-a-successor-trusts-the-keys-in-use.md) | open |
+| 4703 | [A promise that is lost with its gateway is paid only on its holder's claim](4703-a-lost-promise-needs-a-holder.md) | partly fixed |
+| 4704 | [By default a successor pays without limit for the keys that were in use](4704-a-successor-trusts-the-keys-in-use.md) | partly fixed |
 | 4730 | [Nodes listen on every interface](4730-nodes-listen-on-every-interface.md) | fixed |
 | 4731 | [Public traffic is plain HTTP by default](4731-public-traffic-is-plain-by-default.md) | fixed |
 | 4732 | [Anyone who reaches a test network can kill its nodes](4732-anyone-can-kill-a-test-networks-nodes.md) | fixed |
