@@ -13,8 +13,8 @@ begins by comparing those with the engine's own. Neither a gateway nor a node ke
 | A `removed` copy of each result, as for Ethereum's logs | The node no longer has the results that it takes back. "Forget all from this block on" needs none of them. |
 | One digest for all that is not final | It cannot drop a block that becomes final without computing the rest again, and cannot say which block has changed. |
 
-The digest covers what a stored receipt has, so a cursor still works after its engine has restarted, or days later. A revert's data is not stored,
-so a change of that alone is not told. A mark takes one SHA-256 for each leg, as it runs.
+The digest covers what a stored receipt has, so a cursor still works after its engine has restarted, or days later. Since bug 4785 it also covers
+a stored digest of why a leg has failed. A mark takes one SHA-256 for each leg, as it runs.
 
 **A node that is behind takes nothing back.** A standby may lack legs that its twin has shown. Fewer results count as a change only once the block is
 whole there. Until then the page is empty.

@@ -52,7 +52,9 @@ type outcome struct {
 	// revertData is what it has returned then, unless revertBytes is more than a result can have.
 	revertData  []byte
 	revertBytes int
-	mark        api.ResultMark // of the block up to this leg
+	// failureDigest stands for all three, and is stored with the block.
+	failureDigest []byte
+	mark          api.ResultMark // of the block up to this leg
 	// storedIn is nil, unless the outcome has been read from the database. That block then has its receipt.
 	storedIn *storedBlock
 }
@@ -192,6 +194,7 @@ func (b *block) execute(leg engineapi.Leg, position int) (o outcome, err error) 
 	if o.failure, o.revertBytes = result.Err, len(result.Revert()); o.revertBytes <= api.MaxResultBytes {
 		o.revertData = result.Revert()
 	}
+	o.failureDigest = o.digestFailure()
 	b.state.Finalise(b.machine.GetRules())
 	o.receipt = core.MakeReceipt(b.machine, result, b.state.StateDB, context.BlockNumber, common.Hash{}, b.Time, o.tx, b.gas.CumulativeUsed(), nil)
 	return o, nil

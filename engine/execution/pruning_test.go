@@ -52,7 +52,9 @@ func TestOldStatesAndBlocksArePrunedAndAllOthersStayWhole(t *testing.T) {
 	r := newRig(t)
 	r.retain = engineapi.Retention{FirstBlock: 1 << 30, SpareBytes: 1}
 	creation, contract := r.run(clock)
-	r.seal(r.block(1, creation))
+	failing, _ := r.run("5f5ffd")
+	r.seal(r.block(1, creation, failing))
+	want(t, "whether a failure is stored", must(r.disk.Has(pruning.FailuresKey(1))), true)
 	r.sealUntil(contract, func() bool { return r.pruner.Kept().Blocks > pruning.VisibleHashes+10 })
 	r.retain = engineapi.Retention{}
 	kept := r.pruner.Kept()
@@ -69,6 +71,7 @@ func TestOldStatesAndBlocksArePrunedAndAllOthersStayWhole(t *testing.T) {
 	old := r.judge.GetBlockByNumber(5)
 	r.awaitPruned("an old block", func() bool { return !rawdb.HasBody(r.disk, old.Hash(), 5) })
 	want(t, "whether its receipts are left", rawdb.HasReceipts(r.disk, old.Hash(), 5), false)
+	want(t, "whether an older failure is left", must(r.disk.Has(pruning.FailuresKey(1))), false)
 	want(t, "its entry in the index", rawdb.ReadTxLookupEntry(r.disk, old.Transactions()[0].Hash()), nil)
 	r.pruner.Close()
 	for number := kept.States; number <= r.head(); number++ {

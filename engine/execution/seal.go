@@ -67,7 +67,7 @@ func (e *Engine) seal(order *engineapi.Order, sealed *engineapi.Sealed) error {
 		return err
 	}
 	header.RequestsHash = new(types.CalcRequestsHash(requests))
-	whole, err := e.store(header, body, receipts, s)
+	whole, err := e.store(header, body, receipts, outcomes, s)
 	if err != nil {
 		return err
 	}
@@ -124,7 +124,7 @@ func (e *Engine) awaitExecutor(wanted *engineapi.Block) (b *block) {
 
 // store completes a header with the roots, writes the block and its state, and only then makes it the head. The library has
 // no such function for a block that it has not executed itself, so stock geth judges the result in the tests.
-func (e *Engine) store(header *types.Header, body *types.Body, receipts types.Receipts, s *state.StateDB) (*types.Block, error) {
+func (e *Engine) store(header *types.Header, body *types.Body, receipts types.Receipts, outcomes []outcome, s *state.StateDB) (*types.Block, error) {
 	var whole *types.Block
 	var hashing errgroup.Group
 	hashing.Go(func() error {
@@ -143,6 +143,9 @@ func (e *Engine) store(header *types.Header, body *types.Body, receipts types.Re
 	defer batch.Close()
 	rawdb.WriteBlock(batch, whole)
 	rawdb.WriteReceipts(batch, whole.Hash(), whole.NumberU64(), receipts)
+	if err := writeFailures(batch, whole, outcomes); err != nil {
+		return nil, err
+	}
 	if err := batch.Write(); err != nil {
 		return nil, err
 	}

@@ -29,7 +29,8 @@ type storedBlock struct {
 	signer    types.Signer
 	positions map[common.Hash]int
 	receipts  []storedReceipt
-	bytes     int // in memory
+	failures  []byte // as readFailures returns them
+	bytes     int    // in memory
 	// outcomes have no receipts, legs or reasons for a failure.
 	outcomes func() ([]outcome, error)
 }
@@ -105,6 +106,10 @@ func (e *Engine) loadBlock(number uint64, hash common.Hash) (*storedBlock, error
 	if b.receipts, err = splitReceipts(encodedReceipts); err != nil || len(b.receipts) != len(body.Transactions) {
 		return nil, fmt.Errorf("read the receipts of block %d: %w", number, cmp.Or(err, fmt.Errorf("it has %d", len(b.receipts))))
 	}
+	if b.failures, err = readFailures(e.db, number, hash); err != nil {
+		return nil, err
+	}
+	b.bytes += len(b.failures)
 	b.Block, b.outcomes = types.NewBlockWithHeader(header).WithBody(body), sync.OnceValues(b.markOutcomes)
 	for position, tx := range body.Transactions {
 		b.positions[tx.Hash()] = position
@@ -144,13 +149,17 @@ func (b *storedBlock) receipt(position int) (*types.Receipt, error) {
 }
 
 func (b *storedBlock) markOutcomes() ([]outcome, error) {
-	outcomes := make([]outcome, len(b.receipts))
+	outcomes, failures := make([]outcome, len(b.receipts)), b.failures
 	for i, tx := range b.Transactions() {
 		receipt, err := b.receipt(i)
 		if err != nil {
 			return nil, err
 		}
-		mark := markAfter(outcomes[:i], &outcome{receipt: receipt}, b.Time())
+		o := outcome{receipt: receipt}
+		if receipt.Status == types.ReceiptStatusFailed && len(failures) >= failureDigestBytes {
+			o.failureDigest, failures = failures[:failureDigestBytes], failures[failureDigestBytes:]
+		}
+		mark := markAfter(outcomes[:i], &o, b.Time())
 		outcomes[i] = outcome{tx: tx, gasPrice: uint256.MustFromBig(receipt.EffectiveGasPrice), mark: mark, storedIn: b}
 	}
 	return outcomes, nil

@@ -24,14 +24,14 @@ import (
 // A page ends at about pageBytes of JSON, or after pageBlocks blocks.
 const pageBytes, pageBlocks = 128 << 10, 1024
 
-// markAfter returns the mark of some outcomes and the one that follows them. It covers what a stored receipt has.
+// markAfter returns the mark of some outcomes and the one that follows them. It covers only what is stored with a block.
 func markAfter(earlier []outcome, o *outcome, blockTime uint64) api.ResultMark {
 	mark, h := markOf(earlier), sha256.New()
 	b := append(append(make([]byte, 0, 256), mark.Digest[:]...), o.receipt.TxHash[:]...)
 	for _, n := range [...]uint64{blockTime, o.receipt.Status, o.receipt.GasUsed} {
 		b = binary.AppendUvarint(b, n)
 	}
-	h.Write(b)
+	h.Write(append(b, o.failureDigest...))
 	for _, log := range o.receipt.Logs {
 		b = append(append(b[:0], log.Address[:]...), byte(len(log.Topics)))
 		for _, topic := range log.Topics {

@@ -89,6 +89,36 @@ func TestAReaderIsToldOfEachChangeOfItsResults(t *testing.T) {
 }
 
 // Guarantees: G60.
+func TestAReaderIsToldIfOnlyTheReasonOfAFailureChanges(t *testing.T) {
+	const revertWithBalance = "60b060981b315f5260205ffd" // It reverts with Bob's balance.
+	for _, laterBlocks := range []uint64{0, keptBlocks} {
+		for _, isPaid := range []bool{false, true} {
+			r := newRig(t)
+			r.certain = 2
+			one := r.block(1, r.call(&carol, ""))
+			leg, _ := r.run(revertWithBalance)
+			two := r.block(2, leg)
+			r.feed(one, two)
+			f := &follower{rig: r, cursor: api.ResultCursorAt(1)}
+			want(t, "the first page", f.next(), "1.0 2.0 final:0")
+			page := "final:2"
+			if isPaid {
+				one, page = paying(one, bob), "removed:2 2.0 final:2"
+			}
+			r.seal(one)
+			r.seal(two)
+			for i := range laterBlocks { // Block 2 is then read from the database.
+				r.seal(r.block(3 + i))
+			}
+			r.feed(r.block(3 + laterBlocks))
+			f.final = 2
+			want(t, fmt.Sprintf("the page after %d more blocks", laterBlocks), f.next(), page)
+			want(t, "the page after that", f.next(), "final:2")
+		}
+	}
+}
+
+// Guarantees: G60.
 func TestANodeThatIsBehindTakesNothingBack(t *testing.T) {
 	ahead, behind := newRig(t), newRig(t)
 	ahead.certain, behind.certain = 2, 2

@@ -1,10 +1,16 @@
 package pruning
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/rawdb"
 )
+
+// FailuresKey returns the key under which a seal stores why a block's legs have failed. It is deleted with the block.
+func FailuresKey(number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte("keelhaul-failures-"), number)
+}
 
 // deleteBlocks deletes the blocks from one number up to another, with their receipts and the index of their transactions.
 //
@@ -43,6 +49,9 @@ func (p *Pruner) deleteBlock(number uint64) error {
 	}
 	for _, hash := range append(rawdb.ReadAllHashes(p.db, number), rawdb.ReadCanonicalHash(p.db, number)) {
 		rawdb.DeleteBlock(batch, hash, number)
+	}
+	if err := batch.Delete(FailuresKey(number)); err != nil {
+		return err
 	}
 	if err := batch.Write(); err != nil {
 		return err
