@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
@@ -529,6 +531,38 @@ func TestAnUnknownHashIsRuledOutWhileAnOracleThatPrunesIsAway(t *testing.T) {
 			s.wantGist(t, "/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash()), c.want)
 		}()
 	}
+}
+
+func TestARestartedGatewayDoesWithoutAnAbsentOracleThatPrunes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for over ten seconds")
+	}
+	s, dataDir := past{away: "oracle-1 oracle-2"}.start(t), t.TempDir()
+	s.stopGateway()
+	var surveys atomic.Int32
+	isAway, sinceMs := make(chan struct{}), hexutil.Uint64(time.Now().Add(-time.Hour).UnixMilli())
+	stays := func(_ context.Context, p jsonrpc.Params) (any, error) {
+		if string(p[1]) == "true" {
+			return nil, refusal.Pruned
+		}
+		return api.FoundPromise{Recorded: 1, IsPruned: true, Prunes: true, Retention: "an hour", SinceMs: sinceMs}, nil
+	}
+	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_findPromise": stays})
+	s.serve("oracle-2", jsonrpc.Methods{"keelhaul_findPromise": func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		switch surveys.Add(1) {
+		case 1:
+			return stays(ctx, p)
+		case 3:
+			close(isAway)
+		}
+		return nil, refusal.Unavailable
+	}})
+	stop := s.startIn(dataDir, "gateway-1", config.Gateway, Run)
+	<-isAway
+	stop()
+	http.DefaultClient.CloseIdleConnections()
+	s.startIn(dataDir, "gateway-1", config.Gateway, Run)
+	s.wantGist(t, "/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash()), "null")
 }
 
 func TestANewGatewayDoesWithoutAnAbsentOracleThatPrunes(t *testing.T) {

@@ -82,7 +82,12 @@ func newTestNetwork(t testing.TB, changes ...func(*config.Topology)) *testNetwor
 
 // start runs the named node with the given function, until stop is called or the test ends.
 func (s *testNetwork) start(name string, role config.Role, run func(context.Context, *node.Node) error) (stop func()) {
-	n := must(node.Open(s.Dir, name, s.t.TempDir(), role))
+	return s.startIn(s.t.TempDir(), name, role, run)
+}
+
+// startIn is start with a given data directory.
+func (s *testNetwork) startIn(dataDir, name string, role config.Role, run func(context.Context, *node.Node) error) (stop func()) {
+	n := must(node.Open(s.Dir, name, dataDir, role))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -90,7 +95,7 @@ func (s *testNetwork) start(name string, role config.Role, run func(context.Cont
 			s.t.Error(err)
 		}
 	})
-	stop = func() { cancel(); running.Wait() }
+	stop = func() { cancel(); running.Wait(); n.Close() }
 	s.t.Cleanup(stop)
 	return stop
 }

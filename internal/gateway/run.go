@@ -29,7 +29,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	n.Mux.Handle("/chain/{chain}/early", early)
 	n.Mux.Handle("/chain/{chain}/early/{$}", early)
 	g.serveDownloads(n.Mux)
-	go g.wallets.Run(ctx)
+	defer g.wallets.Start(ctx, n.DataDir, n.Logger)()
 	if err := g.unrecorded.Load(); err != nil {
 		n.Logger.Warn("cannot read the saved receipts; after an override, their holders must claim them", "err", err)
 	}

@@ -1350,7 +1350,7 @@ The command removes the last three from a bug that is no longer open.
 | 4782 | [A filter's poll whose answer is lost takes its changes with it](4782-a-lost-poll-takes-its-changes.md) | limit |
 | 4783 | [`withdraw` prints no receipt without `--json`](4783-withdraw-prints-no-receipt.md) | fixed |
 | 4784 | [A withdrawal's repeat stays unknown once its chain is pruned or removed](4784-a-withdrawals-repeat-after-pruning.md) | fixed |
-| 4785 | [The stream of results does not take back a change of a revert's data alone](4785-revert-data-is-not-taken-back.md) | open |
+| 4785 | [The stream of results does not take back a change of a revert's data alone](4785-revert-data-is-not-taken-back.md) | fixed |
 | 4786 | [`replace` of a missed leg pays 790 times its call's `maxGasPrice`](4786-a-renewal-pays-past-its-limit.md) | fixed |
 | 4787 | [No client can withdraw at over 100 gwei](4787-no-withdrawal-over-100-gwei.md) | fixed |
 | 4788 | [Requests behind a trial get `unavailable` in a slow restart of its chain](4788-requests-behind-a-trial-in-a-restart.md) | fixed |

@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -32,10 +33,15 @@ func NewEndpoints(net *config.Network, backend Backend) *Endpoints {
 	return all
 }
 
-// Run does the work that no call waits for, until ctx ends.
-func (all *Endpoints) Run(ctx context.Context) {
-	defer all.stop()
-	all.Resolver.SurveyOracles(ctx)
+// Start begins the work that no call waits for. That goes on until ctx ends, or until stop, after which nothing writes to dataDir.
+func (all *Endpoints) Start(ctx context.Context, dataDir string, logger *slog.Logger) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		defer all.stop()
+		all.Resolver.SurveyOracles(ctx, dataDir, logger)
+	})
+	return func() { cancel(); running.Wait() }
 }
 
 func (all *Endpoints) of(chain int) *endpoint {

@@ -3,6 +3,7 @@ package resolver
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -25,31 +26,51 @@ var ErrNoArchive = refusal.Unavailable.Because("an oracle that may have more of 
 
 // A retention describes an oracle that prunes, and the record that it last held.
 type retention struct {
-	settings string
-	sinceMs  uint64
-	length   time.Duration
+	Settings string
+	SinceMs  uint64
+	Length   time.Duration
 }
 
-// SurveyOracles keeps track of how far back each oracle reaches, until ctx ends.
-func (r *Resolver) SurveyOracles(ctx context.Context) {
-	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, surveyInterval) {
+// SurveyOracles keeps track of how far back each oracle reaches, until ctx ends. It has a file in dataDir.
+func (r *Resolver) SurveyOracles(ctx context.Context, dataDir string, logger *slog.Logger) {
+	file, err := openAbsences(dataDir)
+	if err != nil {
+		logger.Warn("cannot read which absent oracles prune, so each counts as an archive until it answers", "err", err)
+	}
+	for url, its := range file.Retentions {
+		r.retentions.Store(url, its)
+	}
+	for hasFailed := false; ctx.Err() == nil; rpcclient.Sleep(ctx, surveyInterval) {
+		absent := map[string]retention{}
 		for _, url := range r.oracleURLs() {
-			r.survey(ctx, url)
+			hasAnswered := r.survey(ctx, url)
+			if its, prunes := r.retentions.Load(url); prunes && !hasAnswered {
+				absent[url] = its.(retention)
+			}
 		}
+		if ctx.Err() != nil {
+			return
+		}
+		if err = file.save(absent); err != nil && !hasFailed {
+			logger.Warn("cannot save which absent oracles prune", "err", err)
+		}
+		hasFailed = err != nil
 	}
 }
 
-func (r *Resolver) survey(ctx context.Context, url string) {
+func (r *Resolver) survey(ctx context.Context, url string) (hasAnswered bool) {
 	ctx, cancel := context.WithTimeout(ctx, surveyInterval)
 	defer cancel()
 	var found api.FoundPromise
 	switch err := jsonrpc.Call(ctx, url, &found, "keelhaul_findPromise", common.Hash{}, false, api.FindOptions{MayBeBehind: true}); {
 	case err != nil:
+		return false
 	case found.Prunes:
 		r.retentions.Store(url, retention{found.Retention, uint64(found.SinceMs), r.ageOf(uint64(found.SinceMs))})
 	default:
 		r.retentions.Delete(url)
 	}
+	return true
 }
 
 // ageOf returns how long ago a part of the record begins. 0 stands for the genesis.
@@ -66,11 +87,11 @@ func (r *Resolver) mayHaveMore(url string, sinceMs uint64) bool {
 	}
 	its, isLikeOthers := stored.(retention), true
 	for _, url := range r.oracleURLs() {
-		if other, prunes := r.retentions.Load(url); prunes && other.(retention).settings != its.settings {
+		if other, prunes := r.retentions.Load(url); prunes && other.(retention).Settings != its.Settings {
 			isLikeOthers = false
 		}
 	}
-	return its.sinceMs < sinceMs && (!isLikeOthers || its.length > r.ageOf(sinceMs)*3/2)
+	return its.SinceMs < sinceMs && (!isLikeOthers || its.Length > r.ageOf(sinceMs)*3/2)
 }
 
 // A Call calls a method of an oracle, and keeps the result.
