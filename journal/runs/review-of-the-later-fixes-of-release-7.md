@@ -1,6 +1,6 @@
 # A review of the later fixes of release 7
 
-An independent check read the commits after 7915909b: the changed lines of existing tests, judges and the Makefile, the changes to the manual, and the files of
+An independent check read the commits after 7915909b, up to 599765bd: the changed lines of existing tests, judges and the Makefile, the changes to the manual, and the files of
 the open bugs that they touch. It read the product's code only where it undid a fix.
 
 ## Tests that were looser, or weak
@@ -11,7 +11,7 @@ the open bugs that they touch. It read the product's code only where it undid a 
 - **The test of a joined chain** hung once ([4990](../bugs/4990-a-late-report-of-damage-hangs-a-test.md)). And a failed read of a transaction could hide a null receipt, which it no longer can.
 - **The models of overload moved their heartbeat by 1 ms.** Those of the grants also pass at the old phase. But four other schedules each missed a bound
   ([4509](../bugs/4509-the-models-of-overload-beat-too-often.md)). That is not fixed.
-- [4703](../bugs/4703-a-lost-promise-needs-a-holder.md) had no test that is expected to fail, and has one now. 3462, 4704, 4743, 4785, 4851 and 4852 have none.
+- [4703](../bugs/4703-a-lost-promise-needs-a-holder.md) had no test that is expected to fail, and has one now. 3462, 4704, 4743, 4851 and 4852 have none.
 
 The deleted tests went with the code that they tested. The judge of a surety reads the same blocks sooner. A predecessor's promise may now be `pruned`,
 but no longer `unknown`, and never after a verdict. The greedy claims and the judge of claimed promises only add checks.
@@ -31,6 +31,7 @@ An engine that forgets the transactions from before its start failed the test of
 - Stock geth cannot import the blocks of a chain that joined with `--number`.
 - A payment that cannot be estimated gets `unavailable`, in place of a guess. The rate limit no longer refuses `eth_blockNumber` and `eth_chainId`.
 - The manual asks for daily backups, and no longer for one before the chains prune.
+- **G60** covers more, but the stream may take back an unchanged result if a node cannot check why a leg failed.
 
 ## Fixed, with a remainder
 
