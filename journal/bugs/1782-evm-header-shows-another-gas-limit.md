@@ -11,7 +11,7 @@
   answer would give a header that does not match its hash.
 - **Why steps do not help:** A header that shows what its block sells is over half full whenever that block is. Ethereum then raises the base fee by up to an eighth in each block, so about 140
   full blocks take it from 7 wei past the price of promised legs, which no block could then hold. So the header must show at least twice what is sold, however it gets there. And from 2
-  billion to 20 million would take 4,700 steps. Only blocks that stock geth rejects could show the true limit. Nobody else has checked this argument yet.
+  billion to 20 million would take 4,700 steps. Only blocks that stock geth rejects could show the true limit. An independent check agrees that no header can show what is sold, but notes that one could come closer than 2 billion.
 - **Cost:** none
 - **Test:** `TestAHeadersGasLimitDoesNotFollowTheGasThatItsBlockSells`.
 - **Limit:** It lies in geth, which takes no header whose limit differs by a 1024th from its parent's, and raises the base fee after a

@@ -1,6 +1,9 @@
 # 4509. The older models of overload hear a heartbeat every millisecond
 
-- **State:** fixed
+- **State:** partly fixed
+- **Kind:** weak test
+- **Known issue:** The models of overload hold their bounds only for some phases of the leader's heartbeat. At others, light clients wait too long, or up to 249 calls are refused below the capacity (G16).
+- **No test:** The models have no setting for the phase. The review changed it by hand.
 - **Found by:** [an independent check](../runs/review-of-the-tests-of-the-faster-path.md)
 - **How it showed:** At the true pace of 25 ms, five of them missed their bounds, such as by 45 refusals of honest calls as a flood of the largest requests began.
 - **Cause:** A probe began before the rate was known, and lasted a heartbeat too long. The queue that it had emptied then passed for a pause of the leader. And a standing queue passed for distance.

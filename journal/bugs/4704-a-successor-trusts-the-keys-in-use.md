@@ -12,4 +12,4 @@
   active key, which is [bug 38](038-operator-takes-unreserved-collateral.md). A `retire-signer --stolen` that moves a predecessor's key under the fund needs a new
   rule of the record, and was not tried.
 - **Cost:** A recovery in the middle of a change of keys needs one more flag.
-- **Test:** `TestNoSuccessorTrustsAReplacedKeyUnasked` fails without the fix.
+- **Test:** `TestNoSuccessorTrustsAReplacedKeyUnasked`. It uses the new flag, and so was not run without the fix.

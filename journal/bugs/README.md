@@ -1287,7 +1287,7 @@ The command removes the last three from a bug that is no longer open.
 | 4506 | [A follower that fell silent before an outage tripled the receipts that broke](4506-a-silent-courier-breaks-more-promises.md) | fixed |
 | 4507 | [A false frame, just as the sequencers' links turn slow, holds receipts up for over 3 s](4507-a-false-frame-after-a-sudden-delay.md) | fixed |
 | 4508 | [A test of the leader's checker could hang](4508-a-test-of-the-checker-could-hang.md) | fixed |
-| 4509 | [The older models of overload hear a heartbeat every millisecond](4509-the-models-of-overload-beat-too-often.md) | fixed |
+| 4509 | [The older models of overload hear a heartbeat every millisecond](4509-the-models-of-overload-beat-too-often.md) | partly fixed |
 | 4510 | [A trie node that the commit missed was not taken for damage](4510-a-missing-trie-node-was-not-damage.md) | fixed |
 | 4511 | [Once, service fell to a third some seconds after a flood](4511-a-collapse-after-a-flood.md) | fixed |
 | 4530 | [After a quiet time, a step of load far from the leader is refused in part](4530-a-step-of-load-far-from-the-leader-is-shed.md) | fixed |
@@ -1368,6 +1368,7 @@ The command removes the last three from a bug that is no longer open.
 | 4852 | [Under load, the checker found three answers with an unexpected reason](4852-two-wrong-reasons-under-load.md) | open |
 | 4900 | [A gateway's stop could cut off the longest call](4900-a-stop-cuts-off-the-longest-call.md) | fixed |
 | 4901 | [One flipped bit in an engine's `genesis.json` kept its chain down](4901-a-bit-in-an-engines-genesis-keeps-its-chain-down.md) | fixed |
+| 4902 | [A leader that loses packets keeps the lead](4902-a-lossy-leader-keeps-the-lead.md) | open |
 | 4920 | [One address within its rate makes other clients' look-ups fail](4920-one-address-makes-other-look-ups-fail.md) | fixed |
 | 4921 | [A receipt that a lost block had honored reads `unknown` in the successor](4921-a-lost-verdict-reads-unknown.md) | fixed |
 | 4922 | [A dump, a key or a certificate that Windows has saved is refused](4922-files-from-windows-are-refused.md) | fixed |
