@@ -35,7 +35,7 @@ so the others get wider grants.
 | No probes while the distance is short and the rate steady | It hid a distance that had grown from 7 to 81 ms, for up to 8 s. That is bug 2921 again. |
 | Spare the light gateways in a probe | The queue did not empty, and the distance crept from 10 to 144 ms. |
 | Offered rates, sampled when answers come | A load in waves kept the flood in force for ever. The reports now have counts. |
-| Hold the grants back for a follower that lags (bug 3340) | Not built. G58 says that no receipt waits for a slow follower. |
+| Hold the grants back for a follower that lags (bug 3340) | Not built. [The log's rate limit](needed-follower.md#a-follower-that-is-slow) does it, and the grants follow. |
 
 The slack for pauses is a real trade-off. With the sequencers on one core of a busy host, one run each of commits on the way, and a capacity of 21,000 to 26,000:
 

@@ -37,3 +37,29 @@ The commit "Store each log of a fetched checkpoint on its own goroutine" has it,
 
 The bytes themselves. On a link of 1 Gbit/s a checkpoint takes over 4 s. Only a follower that acknowledges before it has the state would end that, and
 [intact-majority.md](intact-majority.md#a-follower-that-is-far-behind) says why we have not built it.
+
+## A follower that is slow
+
+A follower that is slower than a surge fell behind without bound ([bug 3340](bugs/3340-a-starved-follower-makes-a-failover-slow.md)).
+**Decided:** the leader divides each follower's backlog by its pace. From half a second on, the log's rate limit falls toward that pace, and reaches it at one second.
+
+| option | verdict |
+| --- | --- |
+| Lower the grants. | Not built. They follow the leader's rate anyway, and their constants have little to spare. |
+| Wait for any follower that answers. | Not built. One bad disk would stop the service. |
+| The follower leaves its book alone until its log is whole. | Not built. It does nothing for a slow link or disk. |
+| **The log's rate limit, but never below its floor of 32 MiB/s.** | Chosen. That is about the full load, so G58 holds up to there. Nothing is slowed for a follower that has stopped, is slower than the floor, or is not needed. |
+
+In the unit test, 100 MiB/s are offered for 5 s beside a follower that takes 40. The failover takes 7.7 s before, and 1.7 s now.
+
+Real processes ran on a very busy machine, once each. 4,500 large requests a second made about 63 MiB/s of log, a follower's connections were limited to 43, and the leader was killed 12 s later.
+
+| version | served a second | gap |
+| --- | --- | --- |
+| before | all | 4.7 s, and the audit fails |
+| now | 2,600 to 2,900 | 1.9 s |
+
+**The rate limit alone failed** on real processes, although its unit test passed: it let go after 2 s, because the catch-up stalled ([bug 4860](bugs/4860-a-catch-up-on-a-slow-link-stalls.md)).
+
+In the first runs the limit missed new connections, so a checkpoint came in 0.5 s. The gaps were then 1.7 s before, 1.5 and 1.9 with the rate limit alone, and 2.3 with both fixes.
+That is the price: where a checkpoint comes quickly, the refusals buy nothing. Stopping a follower for 85 or 93% of the time did not make it fall far behind.

@@ -20,5 +20,5 @@
   `TestAFollowerThatStaysBehindHoldsUpAFailover` is expected to fail.
 - **What remains:** If the leader is lost while another sequencer is far behind, service waits until that one has caught up.
 - **Also reported as 1526 and 1587:** A follower never catches up while the log grows faster than its link carries.
-  Shedding load for it was not built: one slow link would then slow every client, which three replicas are meant to
+  Load is shed for it [only above 32 MiB/s](../needed-follower.md#a-follower-that-is-slow). Below that, one slow link would then slow every client, which three replicas are meant to
   prevent.

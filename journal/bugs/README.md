@@ -1097,7 +1097,7 @@ The command removes the last three from a bug that is no longer open.
 | 3303 | [The operator signs a team's surety without seeing its chain](3303-the-operator-signs-a-surety-for-a-hidden-chain.md) | fixed |
 | 3304 | [A look-up goes back to an older promise once the renewed leg has landed](3304-a-look-up-goes-back-to-an-older-promise.md) | fixed |
 | 3305 | [A chain that has rebuilt after a split calls two old blocks lost](3305-a-rebuilt-chain-calls-old-blocks-lost.md) | fixed |
-| 3340 | [A follower that is short of cores makes a failover take seconds](3340-a-starved-follower-makes-a-failover-slow.md) | open |
+| 3340 | [A follower that is short of cores makes a failover take seconds](3340-a-starved-follower-makes-a-failover-slow.md) | partly fixed |
 | 3341 | [A subscriber to `sequenced` got only about 25,000 promises a second](3341-a-subscriber-to-sequenced-falls-behind.md) | partly fixed |
 | 3360 | [In a slow moment, clients go back to a gateway that is still distant](3360-clients-go-back-to-a-distant-gateway.md) | fixed |
 | 3361 | [A flood at one gateway makes a long queue for a busy other](3361-a-flood-at-one-gateway-makes-a-queue-for-all.md) | fixed |
@@ -1366,6 +1366,7 @@ The command removes the last three from a bug that is no longer open.
 | 4850 | [Load is shed while a starved leader makes way](4850-a-starved-leader-sheds-load.md) | partly fixed |
 | 4851 | [At full load, a chain's node that has fallen behind its standby may not catch up](4851-a-trailing-node-never-catches-up.md) | partly fixed |
 | 4852 | [Under load, the checker found three answers with an unexpected reason](4852-two-wrong-reasons-under-load.md) | open |
+| 4860 | [A catch-up on a slow link sends the same entries again and again](4860-a-catch-up-on-a-slow-link-stalls.md) | fixed |
 | 4900 | [A gateway's stop could cut off the longest call](4900-a-stop-cuts-off-the-longest-call.md) | fixed |
 | 4901 | [One flipped bit in an engine's `genesis.json` kept its chain down](4901-a-bit-in-an-engines-genesis-keeps-its-chain-down.md) | fixed |
 | 4902 | [A leader that loses packets keeps the lead](4902-a-lossy-leader-keeps-the-lead.md) | open |

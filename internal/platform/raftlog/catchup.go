@@ -37,7 +37,8 @@ type catchUp struct {
 	term    uint64    // term is the leader's term when the catch-up began.
 	next    uint64    // next is the first entry that has not been sent.
 	unacked []uint64  // unacked holds the last index of each message that is not yet acknowledged.
-	ackedAt time.Time // ackedAt is when unacked last shrank, or was last empty.
+	match   uint64    // match is the last entry that the follower has acknowledged.
+	ackedAt time.Time // ackedAt is when match last grew, or unacked was last empty.
 	readAt  time.Time // readAt is when the last read began.
 	grown   int       // grown is the size of the entries that have been applied since the last read began.
 	reading bool      // reading is set while the host reads the entries from next on.
@@ -55,6 +56,11 @@ func (r *Replica) tryStartCatchUp(m *pb.Message) bool {
 		return false
 	}
 	p.catchUp = &catchUp{term: m.GetTerm(), next: matched + 1, ackedAt: r.now}
+	// On a slow link, copies of what is under way would hold up the next entries until those counted as lost, again and again.
+	// But what was sent to a follower that acknowledges nothing is probably lost.
+	if c := p.catchUp; p.pace.rates[1] > 0 && p.sent.Term == c.term && p.sent.Index > matched {
+		c.next, c.unacked = p.sent.Index+1, []uint64{p.sent.Index}
+	}
 	return true
 }
 
@@ -74,11 +80,10 @@ func (r *Replica) sendOldEntries() {
 		}
 		for len(c.unacked) > 0 && c.unacked[0] <= progress.Match {
 			c.unacked = c.unacked[1:]
-			c.ackedAt = r.now
 		}
 		// The timeout does not run while no acknowledgement is due, however slow the leader's disk is.
-		if len(c.unacked) == 0 {
-			c.ackedAt = r.now
+		if len(c.unacked) == 0 || progress.Match > c.match {
+			c.ackedAt, c.match = r.now, progress.Match
 		}
 		// A follower ignores a message that begins before its commit index, so skip what the follower has.
 		if !c.reading {
@@ -122,6 +127,7 @@ func (r *Replica) awaitsCatchUp() bool {
 // noteGrowth is given the size of each entry that is applied.
 func (r *Replica) noteGrowth(bytes int) {
 	r.bytesSinceCapture += int64(bytes)
+	r.growth.add(r.applied.Index, bytes)
 	for i := range r.peers {
 		if c := r.peers[i].catchUp; c != nil {
 			c.grown += bytes
@@ -159,7 +165,7 @@ func (r *Replica) noteRejection(m *pb.Message) {
 
 // abandonCatchUp lets raft probe the follower again. If the follower is still behind, another catch-up starts.
 func (r *Replica) abandonCatchUp(id uint64) {
-	r.peer(id).catchUp = nil
+	r.peer(id).catchUp, r.peer(id).sent = nil, EntryID{}
 	r.raft.ReportSnapshot(id, raft.SnapshotFailure)
 }
 

@@ -193,7 +193,7 @@ func (r *Replica) send(m addressed) {
 		p := r.peer(m.GetTo())
 		halfHeartbeat := r.links.HeartbeatInterval() / 2
 		if len(m.Entries) > 0 {
-			p.entriesSentAt = r.now
+			p.entriesSentAt, p.sent = r.now, EntryID{Index: m.GetIndex() + uint64(len(m.Entries)), Term: m.GetTerm()}
 		} else if r.now.Sub(p.entriesSentAt) < halfHeartbeat {
 			// The commit index can wait for the next entry or heartbeat, which halves the messages under load.
 			return

@@ -38,6 +38,8 @@ type peer struct {
 	// These fields are used while this replica leads.
 	catchUp       *catchUp  // catchUp is nil unless the peer is being sent entries from the disk.
 	needsOld      bool      // needsOld is set once the peer needs entries that have left memory, until it has them.
+	pace          pace      // pace is how fast the peer acknowledges entries.
+	sent          EntryID   // sent is the last index that the peer was sent, and in which term, unless that counts as lost.
 	entriesSentAt time.Time // entriesSentAt is when the peer was last sent entries.
 	// barrier locates the barrier that this replica proposed for the peer. The index is too low if raft had entries
 	// that the store had not yet received. That is safe: the index only decides whether a checkpoint may have covered

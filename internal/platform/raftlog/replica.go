@@ -139,6 +139,7 @@ type Replica struct {
 	writes  []pendingWrite // writes are queued at the host and not yet durable, oldest first.
 	toApply []*pb.Message  // toApply holds the committed entries that wait for the next Flush.
 	applied EntryID        // applied is the last entry that was applied.
+	growth  growth         // growth has the sizes of the applied entries.
 }
 
 // New starts a replica from what its disk holds. The caller must already have restored machine to stored.Checkpoint.

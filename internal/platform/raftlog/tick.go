@@ -95,6 +95,7 @@ func (r *Replica) tickLeader(s raft.BasicStatus, passed time.Duration, isHeartbe
 	r.timer.HearLeader(r.Self)
 	r.leaderCommit = s.GetCommit()
 	r.unheard = false
+	r.measurePaces()
 	var endsTerm bool
 	r.isCutOff, endsTerm = r.links.JudgeSilence(r.majoritySilence())
 	switch {

@@ -158,9 +158,9 @@ func (f *Filler) hasGathered(now time.Time) bool {
 
 // chargeLog counts frames against the log's rate limit. Requests that the book will refuse cost their clients nothing,
 // and take up the log like any others. So the log takes requests no faster than the chains' blocks could hold them, or
-// than minLogRate if that is higher.
+// than minLogRate if that is higher. Above minLogRate it also takes them no faster than a follower that a successor would need.
 func (f *Filler) chargeLog(now time.Time, frames []intake.Frame) {
-	bytesPerSecond := max(f.book.BytesPerSecond(), minLogRate)
+	bytesPerSecond := min(float64(max(f.book.BytesPerSecond(), minLogRate)), f.replica.SustainableGrowth(minLogRate))
 	if f.logPaidUntil.Before(now) {
 		f.logPaidUntil = now
 	}

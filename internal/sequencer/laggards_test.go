@@ -1,0 +1,163 @@
+package sequencer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/load"
+)
+
+const mib = 1 << 20
+
+// A surge is a cluster whose leader is offered full entries, and some of whose followers take their messages slowly.
+type surge struct {
+	*cluster
+	slow []*slowFollower
+}
+
+type slowFollower struct {
+	*replica
+	mibPerSecond int
+	waiting      []envelope
+	busyUntil    time.Time
+}
+
+// newSurge returns a cluster with a slow follower for each pace, in MiB a second.
+func newSurge(t *testing.T, names []string, paces ...int) *surge {
+	s := &surge{cluster: newClusterWith(t, func(g *genesis.Genesis) {
+		for i := range g.Chains {
+			g.Chains[i].GasLimit *= 2
+		}
+	}, names...)}
+	s.padding = load.FullEntryBytes
+	for _, r := range s.replicas {
+		r.Replica.MemoryBytes = 64 * mib
+		if r != s.leader() && len(s.slow) < len(paces) {
+			s.slow = append(s.slow, &slowFollower{replica: r, mibPerSecond: paces[len(s.slow)]})
+		}
+	}
+	s.loses = func(sent envelope) bool {
+		if finishRead, isRead := sent.message.(func()); isRead {
+			finishRead()
+			return true
+		}
+		for _, f := range s.slow {
+			if sent.to == f.name && isA[*protocol.Raft](sent) {
+				f.waiting = append(f.waiting, sent)
+				return true
+			}
+		}
+		return false
+	}
+	return s
+}
+
+// ReadEntries leaves its result for the next step of a surge.
+func (r *replica) ReadEntries(first, last uint64, maxBytes int, done func([]*pb.Entry)) {
+	end := first - 1
+	for ; end < last && maxBytes > 0; end++ {
+		maxBytes -= len(r.log[end].Data)
+	}
+	entries := slices.Clone(r.log[first-1 : end])
+	r.Send("", func() { done(entries) })
+}
+
+func (s *surge) step() {
+	s.cluster.step()
+	for _, f := range s.slow {
+		if f.busyUntil.Before(s.now) {
+			f.busyUntil = s.now
+		}
+		for len(f.waiting) > 0 && f.busyUntil.Sub(s.now) < 2*clusterStep {
+			sent := f.waiting[0]
+			f.waiting = f.waiting[1:]
+			f.Receive(s.now, sent.from, sent.message)
+			f.Flush(s.now)
+			for _, entry := range sent.message.(*protocol.Raft).Entries {
+				f.busyUntil = f.busyUntil.Add(time.Duration(len(entry.Data)) * time.Second / time.Duration(f.mibPerSecond*mib))
+			}
+		}
+	}
+}
+
+// offer gives the leader frames at a rate, but none while one is queued. It returns the share that the leader has taken.
+func (s *surge) offer(mibPerSecond int, d time.Duration) float64 {
+	interval := time.Second * load.FullEntryBytes / time.Duration(mibPerSecond*mib)
+	var offered, taken float64
+	for next, end := s.now, s.now.Add(d); s.now.Before(end); s.step() {
+		if s.now.Before(next) {
+			continue
+		}
+		next, offered = next.Add(interval), offered+1
+		if s.leader().service.queue.IsEmpty() {
+			s.submitOn(0, s.frames)
+			taken++
+		}
+	}
+	return taken / offered
+}
+
+// failOver kills the leader, and returns when the next one serves.
+func (s *surge) failOver() time.Duration {
+	began := s.now
+	s.kill(s.leader())
+	for s.now.Sub(began) < time.Minute && !slices.ContainsFunc(s.replicas, func(r *replica) bool { return !r.dead && r.Serving() }) {
+		s.step()
+	}
+	return s.now.Sub(began)
+}
+
+// Guarantees: G17.
+func TestAFailoverInASurgeDoesNotWaitLongForASlowFollower(t *testing.T) {
+	s := newSurge(t, []string{"a", "b", "c"}, 40)
+	s.offer(100, 3*time.Second)
+	if got := 100 * s.offer(100, 2*time.Second); got < 35 {
+		t.Errorf("the leader took %.0f MiB/s beside a follower that takes 40", got)
+	}
+	gap := s.failOver()
+	t.Log("the failover took", gap)
+	if gap > 2*time.Second {
+		t.Errorf("the failover took %v", gap)
+	}
+}
+
+// Its entries leave the leader's memory while a second's worth of them is under way.
+func TestAFollowerOnASlowLinkIsSentNoEntryTwice(t *testing.T) {
+	s := newSurge(t, []string{"a", "b", "c"}, 25)
+	s.offer(70, 5*time.Second)
+	held := 0
+	for _, entry := range s.slow[0].log {
+		held += len(entry.Data)
+	}
+	if held < 120*mib {
+		t.Errorf("in 5 s at 25 MiB/s the follower got %d MiB", held/mib)
+	}
+}
+
+// Guarantees: G58.
+func TestNoRequestWaitsForAFollowerInVain(t *testing.T) {
+	three, five := []string{"a", "b", "c"}, []string{"a", "b", "c", "d", "e"}
+	for name, c := range map[string]struct {
+		names         []string
+		offered, pace int
+		pause         time.Duration
+	}{
+		"the load is no surge":           {names: three, offered: 30, pace: 15},
+		"it could not keep up anyway":    {names: three, offered: 50, pace: 10},
+		"a successor could do without":   {names: five, offered: 70, pace: 36},
+		"it is catching up from a pause": {names: three, offered: 50, pace: 70, pause: 1700 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSurge(t, c.names, c.pace)
+			s.slow[0].busyUntil = s.now.Add(c.pause)
+			if got := s.offer(c.offered, 4*time.Second); got < 1 {
+				t.Errorf("the leader took %.0f%% of the load", 100*got)
+			}
+		})
+	}
+}
