@@ -19,12 +19,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/penalty"
 )
 
-// DefaultMaxGasPrice is the MaxGasPrice, in wei, of a Call that sets none. It is twice the most that a network with the default fees
-// suggests, and a plain transfer then costs 0.0021 ether. It cannot follow the base fee, which a gateway could overstate too.
-const DefaultMaxGasPrice = 100 * params.GWei
-
-// maxOutbidPrice replaces DefaultMaxGasPrice for outbidding an original, whose price the sender has chosen, and no gateway.
-const maxOutbidPrice = 1000 * params.GWei
+// DefaultMaxGasPrice is the MaxGasPrice, in wei, of a Call that sets none. At that price a plain transfer costs 0.021 ether.
+// It cannot follow the base fee, which a gateway could overstate too.
+const DefaultMaxGasPrice = 1000 * params.GWei
 
 // raisedPriceTTL is how long the client follows a suggested price that is above the base fee. It bounds how long the
 // client overpays after congestion has ended.

@@ -193,8 +193,8 @@ func TestRepricing(t *testing.T) {
 		"a suggestion is capped at the ceiling": {
 			flat(gwei), 4 * gwei, []Call{{MaxGasPrice: 2 * gwei}}, []error{nil}, []uint64{2 * gwei},
 		},
-		"no gateway gets over 100 gwei unasked": {
-			flat(gwei), 900 * gwei, []Call{{}}, []error{nil}, []uint64{100 * gwei},
+		"no gateway gets over 1,000 gwei unasked": {
+			flat(gwei), 9000 * gwei, []Call{{}}, []error{nil}, []uint64{1000 * gwei},
 		},
 		"a refusal sets the price if there is no suggestion": {
 			flat(2 * gwei), 0, []Call{{}}, []error{nil}, []uint64{3 * gwei},

@@ -265,11 +265,11 @@ func TestARenewalPaysNoMoreThanItsOriginalForARememberedPenalty(t *testing.T) {
 
 func TestAWithdrawalPaysWhatIsDemandedUpToItsMaxGasPrice(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		for limit, want := range map[uint64]uint64{0: DefaultMaxGasPrice, 200e9: 150e9} {
+		for limit, want := range map[uint64]uint64{0: DefaultMaxGasPrice, 2000e9: 1500e9} {
 			n := new(tinyNetwork)
 			c := clientOf(n.serve(t, nil))
 			chain := c.Network().Chains[0]
-			c.suggestions.Store(suggestionsOf([]Slot{{ChainID: chain.ChainID, SuggestedGasPrice: 150e9}}))
+			c.suggestions.Store(suggestionsOf([]Slot{{ChainID: chain.ChainID, SuggestedGasPrice: 1500e9}}))
 			if _, err := c.Withdraw(t.Context(), key, WithdrawOptions{Chain: chain.Name, Amount: seven, MaxGasPrice: limit}); err != nil {
 				t.Fatal(err)
 			}

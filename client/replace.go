@@ -392,7 +392,7 @@ func (d *draft) outbid(tip, feeCap *big.Int) (*big.Int, *big.Int) {
 		higherTip, higherCap = above(higherTip, rival.GasTipCap()), above(higherCap, rival.GasFeeCap())
 	}
 	paid := d.chain.pricePaid(types.NewTx(&types.DynamicFeeTx{GasTipCap: higherTip, GasFeeCap: higherCap}))
-	if d.Tip != nil || paid.Cmp(new(big.Int).SetUint64(cmp.Or(d.MaxGasPrice, maxOutbidPrice))) > 0 {
+	if d.Tip != nil || paid.Cmp(new(big.Int).SetUint64(d.maxGasPrice())) > 0 {
 		return tip, feeCap
 	}
 	// The tag stays if it can at this price, since it keeps two calls from signing the same transaction, and marks a whole bundle.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/keelhaul/keelhaul/internal/gateway/unrecorded"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/inventory"
@@ -89,7 +90,9 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 		dir := dirOf(node)
 		err := errors.Join(ctx.Err(), disk.MakeDir(in.fsys, dir))
 		switch {
-		case err != nil, node.Role == config.Gateway:
+		case err != nil:
+		case node.Role == config.Gateway:
+			err = unrecorded.Merge(in.fsys, p.record.nodeDirs[node.Name], dir)
 		case node.Role == config.Settlement:
 			err = p.writeMember(in.fsys, dir)
 		case node.Role == config.Oracle:

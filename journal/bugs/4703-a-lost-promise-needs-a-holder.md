@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** loss
-- **Known issue:** A lost promise is paid only if its holder claims it, if its gateway died with the sequencers, or if a successor has lost its recorded statement. A plain wallet holds no receipt (G33).
+- **Known issue:** A lost promise is paid only if its holder claims it, if its gateway died with the sequencers, or if a successor has lost its recorded statement. A plain wallet holds no receipt. Nor does a gateway keep more than its last 262,144 receipts (G33).
 - **Found by:** an independent review
 - **How it showed:** By reading. It is the rest of [bug 4702](4702-a-wallet-cannot-claim-what-an-override-lost.md).
 - **Cause:** A gateway saved its last receipts only after 5 s without a leader, and a recovery did not read that file. With settlement down and a leader alive, it saved nothing.

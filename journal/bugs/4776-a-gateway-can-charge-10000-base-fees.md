@@ -1,10 +1,12 @@
 # 4776. A gateway that lies about prices can charge 10,000 base fees
 
-- **State:** fixed
+- **State:** open
+- **Kind:** attack
+- **Known issue:** A gateway that lies about prices can charge a call without `maxGasPrice` up to 1,000 gwei, which is 0.021 ether for a transfer.
+- **No test:** No lower default has a right value to assert, since the client learns the base fee from the same gateway.
 - **Found by:** an independent review
 - **How it showed:** By reading. A call without `maxGasPrice` paid whatever was suggested or demanded, up to 1,000 gwei.
 - **Cause:** The default was twenty times the most that an honest network suggests.
-- **Fix:** It is 100 gwei, so a plain transfer costs at most 0.0021 ether. Since bug 4770, only the gateway itself can lie. A replacement still outbids an original of up to 1,000 gwei.
+- **Tried, and undone:** A default of 100 gwei. It caused bug 4787. It also broke G15 on a chain with a base fee of 1 gwei, whose honest suggestion reaches 500: in
+  `TestAStufferCannotShutOthersOut`, only 662 of the Go client's 722 transfers were promised. A client that is given the genesis could follow the true base fee, but none is.
 - **Weighed:** A multiple of the base fee would bound nothing, since the gateway states that too. No default can be below the honest suggestion of 50 gwei.
-- **Cost:** In congestion beyond 100 gwei, or on a chain with such a base fee, a call needs its `maxGasPrice`.
-- **Test:** The case "no gateway gets over 100 gwei unasked" in `client/fees_test.go` and `sdk/test/fees.test.ts`.

@@ -1342,7 +1342,7 @@ The command removes the last three from a bug that is no longer open.
 | 4773 | [Through viem's transport, the repeat of a withdrawal never finds it, and calls it pruned](4773-a-withdrawal-is-called-pruned-through-viem.md) | fixed |
 | 4774 | [A payout that is repeated with its tag, but without its nonce, pays again](4774-a-payout-with-only-its-tag-pays-again.md) | fixed |
 | 4775 | [`replace` without calls signs a missed leg for another beneficiary and a lower penalty](4775-replace-drops-a-legs-cover.md) | fixed |
-| 4776 | [A gateway that lies about prices can charge 10,000 base fees](4776-a-gateway-can-charge-10000-base-fees.md) | fixed |
+| 4776 | [A gateway that lies about prices can charge 10,000 base fees](4776-a-gateway-can-charge-10000-base-fees.md) | open |
 | 4777 | [`replace` and `cancel` exit with 1 if they reach no gateway, although an earlier run has paid](4777-replace-exits-with-1-although-it-may-pay.md) | fixed |
 | 4778 | [A request that fails while it waits for its delivery loses its receipt](4778-a-failed-delivery-discards-its-receipt.md) | fixed |
 | 4780 | [Logs up to `pending` from a block beyond it are empty, and no error](4780-logs-beyond-pending.md) | fixed |
@@ -1370,6 +1370,8 @@ The command removes the last three from a bug that is no longer open.
 | 4900 | [A gateway's stop could cut off the longest call](4900-a-stop-cuts-off-the-longest-call.md) | fixed |
 | 4901 | [One flipped bit in an engine's `genesis.json` kept its chain down](4901-a-bit-in-an-engines-genesis-keeps-its-chain-down.md) | fixed |
 | 4902 | [A leader that loses packets keeps the lead](4902-a-lossy-leader-keeps-the-lead.md) | open |
+| 4903 | [An old copy of a gateway's directory erased the receipts that it had saved](4903-an-old-copy-of-a-gateway-erases-its-receipts.md) | fixed |
+| 4904 | [A flood of `eth_blockNumber` takes a core of its gateway](4904-a-flood-of-block-numbers-takes-a-core.md) | open |
 | 4920 | [One address within its rate makes other clients' look-ups fail](4920-one-address-makes-other-look-ups-fail.md) | fixed |
 | 4921 | [A receipt that a lost block had honored reads `unknown` in the successor](4921-a-lost-verdict-reads-unknown.md) | fixed |
 | 4922 | [A dump, a key or a certificate that Windows has saved is refused](4922-files-from-windows-are-refused.md) | fixed |

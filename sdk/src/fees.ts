@@ -5,14 +5,8 @@ import type { Gateways } from './gateways.js'
 import type { Rollup } from './network.js'
 import { feeChoices, randomBelow, tagOf } from './tags.js'
 
-/**
- * The `maxGasPrice` of a call that sets none: 100 gwei. It is twice the most that a network with the default fees suggests, and a
- * plain transfer then costs 0.0021 ether. It cannot follow the base fee, which a gateway could overstate too.
- */
-export const defaultMaxGasPrice = 100_000_000_000n
-
-/** Replaces `defaultMaxGasPrice` for outbidding an original, whose price the sender has chosen, and no gateway. */
-const maxOutbidPrice = 1_000_000_000_000n
+/** The `maxGasPrice` of a call that sets none: 1,000 gwei. At that price a plain transfer costs 0.021 ether. */
+export const defaultMaxGasPrice = 1_000_000_000_000n
 
 /**
  * How long the client follows a suggested price that is above the base fee. This bounds how long the client overpays
@@ -29,7 +23,7 @@ export type Pricing = {
    * @default what the network suggests or demands
    */
   tip?: bigint
-  /** The highest price per gas that the call pays, in wei. @default 100 gwei, or with a tip, no limit */
+  /** The highest price per gas that the call pays, in wei. @default 1,000 gwei, or with a tip, no limit */
   maxGasPrice?: bigint
 }
 
@@ -97,7 +91,7 @@ export function uniqueFees(price: bigint, chain: Rollup, tag = randomBelow(feeCh
 }
 
 /** Reports whether a call may raise its offer to that price, in order to outbid an original. */
-export function mayPay({ tip, maxGasPrice = maxOutbidPrice }: Pricing, price: bigint): boolean {
+export function mayPay({ tip, maxGasPrice = defaultMaxGasPrice }: Pricing, price: bigint): boolean {
   return tip === undefined && price <= maxGasPrice
 }
 

@@ -172,7 +172,7 @@ describe('repricing', () => {
       [{}, { maxGasPrice: gwei }, {}],
       [3n * gwei, 'underpriced', 'nonce_too_high'],
     ],
-    ['no gateway gets over 100 gwei unasked', new Market(flat(gwei), 900n * gwei), [{}], [100n * gwei]],
+    ['no gateway gets over 1,000 gwei unasked', new Market(flat(gwei), 9000n * gwei), [{}], [1000n * gwei]],
     [
       'a price above the default ceiling is not paid',
       new Market(flat(defaultMaxGasPrice + 1n), baseFee),

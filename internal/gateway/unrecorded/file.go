@@ -2,9 +2,12 @@ package unrecorded
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -18,7 +21,7 @@ import (
 
 // An override or a successor may come long after the loss, and the gateway may restart meanwhile. So a Keeper saves what it holds
 // when it stops, and once it has heard of no leader or no new promise for a while. It writes nothing while the network serves, but to
-// empty that file again. keelhaul recover carries the file into a successor, which begins with an override.
+// empty that file again. keelhaul recover merges its copies for a successor, which begins with an override.
 
 // FileName is that of the file, in a gateway's data directory.
 const FileName = "unrecorded-receipts"
@@ -46,14 +49,8 @@ type savedPromise struct {
 
 // Load takes over the receipts that an earlier process has saved. It must precede Keep and Run.
 func (k *Keeper) Load() error {
-	var file savedFile
-	err := disk.ReadFileOn(k.fsys, k.path, func(in *bufio.Reader) error {
-		encoded, err := io.ReadAll(in)
-		return errors.Join(err, protobuf.Decode(encoded, &file))
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	file, err := readFile(k.fsys, k.path)
+	if err != nil {
 		return err
 	}
 	for _, saved := range file.Batches {
@@ -92,8 +89,42 @@ func (k *Keeper) updateFile(isStopping bool) error {
 		batch := &file.Batches[len(file.Batches)-1]
 		batch.Promises, k.savedUpTo = append(batch.Promises, savedPromise{a.Sequence, a.Statement, a.Proof}), max(k.savedUpTo, a.Sequence)
 	}
-	return disk.WriteFileOn(k.fsys, k.path, func(out io.Writer) error {
-		_, err := out.Write(protobuf.Encode(&file))
+	return file.write(k.fsys, k.path)
+}
+
+// Merge gives a data directory the receipts of all those in from. Any of them may be an old copy, and a claim too many is harmless.
+func Merge(fsys disk.FS, from []string, to string) error {
+	var all savedFile
+	for _, dir := range from {
+		path := filepath.Join(dir, FileName)
+		file, err := readFile(fsys, path)
+		if err != nil {
+			return fmt.Errorf("%w; move %s away to go on, and the holders of its receipts must claim them", err, path)
+		}
+		all.Batches = append(all.Batches, file.Batches...)
+	}
+	if len(all.Batches) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(all.Batches, func(a, b savedBatch) int { return cmp.Compare(a.Batch.FirstSequence, b.Batch.FirstSequence) })
+	return all.write(fsys, filepath.Join(to, FileName))
+}
+
+// readFile takes a missing file for an empty one.
+func readFile(fsys disk.FS, path string) (file savedFile, err error) {
+	err = disk.ReadFileOn(fsys, path, func(in *bufio.Reader) error {
+		encoded, err := io.ReadAll(in)
+		return errors.Join(err, protobuf.Decode(encoded, &file))
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return file, nil
+	}
+	return file, err
+}
+
+func (f *savedFile) write(fsys disk.FS, path string) error {
+	return disk.WriteFileOn(fsys, path, func(out io.Writer) error {
+		_, err := out.Write(protobuf.Encode(f))
 		return err
 	})
 }
