@@ -8,6 +8,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/big"
 	"net/http"
 	"slices"
@@ -23,6 +24,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/internal/testing/memnet"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -240,6 +242,22 @@ func TestRepricing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// No honest gateway suggests over 500 base fees.
+func TestAGatewayThatLiesAboutPricesGetsAtMostAThousandBaseFees(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		m := &market{minimum: flat(baseFee), suggested: 9000 * baseFee}
+		if err := sendTogether(m.pipeline(t), Call{})[0]; err != nil {
+			t.Fatal(err)
+		}
+		knownbug.Expect(t, 4776, func() error {
+			if paid := m.pricesPaid()[0]; paid > 1000*baseFee {
+				return fmt.Errorf("the call pays %d base fees", paid/baseFee)
+			}
+			return nil
+		})
+	})
 }
 
 func TestAPipelineGoesOnAfterAPriceThatItWillNotPay(t *testing.T) {
