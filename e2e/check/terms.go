@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"encoding/binary"
+	"encoding/json"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -90,8 +91,9 @@ func (j *judge) checkBindings() {
 		isHijacked := len(list) > 0 && !slices.Contains(list[0].StorageKeys, bundleHash(&j.Requests[h.index], h.sender, h.txs))
 		for _, call := range h.calls {
 			if call.Method == methodPromise && call.isDecided() && !h.hadSpentNonce(call) {
+				refusal, _ := json.Marshal(call.Refusal) // It has only numbers and text.
 				j.expect(staysBound, isHijacked == (call.outcome() == "bundle_required"),
-					"request %d got %s; bound to another: %t", h.index, call.outcome(), isHijacked)
+					"request %d got %s at %s, %s; bound to another: %t", h.index, call.outcome(), timeOfDay(call.Answered), refusal, isHijacked)
 			}
 		}
 	}
