@@ -90,7 +90,7 @@ func (j *judge) checkBindings() {
 		list := h.txs[0].AccessList()
 		isHijacked := len(list) > 0 && !slices.Contains(list[0].StorageKeys, bundleHash(&j.Requests[h.index], h.sender, h.txs))
 		for _, call := range h.calls {
-			if call.Method == methodPromise && call.isDecided() && !h.hadSpentNonce(call) {
+			if call.Method == methodPromise && call.isDecided() && !h.hadSpentNonce(call) && !j.hadLostNonce(h, call) {
 				refusal, _ := json.Marshal(call.Refusal) // It has only numbers and text.
 				j.expect(staysBound, isHijacked == (call.outcome() == "bundle_required"),
 					"request %d got %s at %s, %s; bound to another: %t", h.index, call.outcome(), timeOfDay(call.Answered), refusal, isHijacked)
@@ -109,4 +109,26 @@ func (h *requestHistory) hadSpentNonce(call Call) bool {
 		}
 	}
 	return false
+}
+
+// hadLostNonce is hadSpentNonce for a refusal that names no next nonce, which checkNonces allows only in trouble. Another
+// request must then have had the nonce of a leg on the refusal's chain, and may have been admitted before the answer.
+func (j *judge) hadLostNonce(h *requestHistory, call Call) bool {
+	if call.outcome() != "nonce_too_low" || call.Refusal.Data.ExpectedNonce != nil {
+		return false
+	}
+	named := account{h.sender, call.Refusal.Data.ChainID}
+	return slices.ContainsFunc(j.requests, func(rival *requestHistory) bool {
+		if rival == h || !rival.mayBeAdmitted || !rival.sent.Before(call.Answered) {
+			return false
+		}
+		for i, own := range h.txs {
+			for k, other := range rival.txs {
+				if h.account(i) == named && rival.account(k) == named && own.Nonce() == other.Nonce() {
+					return true
+				}
+			}
+		}
+		return false
+	})
 }

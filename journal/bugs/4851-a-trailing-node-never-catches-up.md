@@ -13,3 +13,4 @@
 - **Test:** `TestATrailingNodeFetchesWithoutPausesAndItsLastBlocksIntoMemory`, which fails without the fix.
 - **What remains:** In one run with the fix, ferrow was ready after about 65 s. Quay, whose old disk needed a rebuild, was not after 90 s. That run had no trace. A node must have a whole block from the sequencers before that is final, and
   it does not fetch while it adopts.
+  In a later run, on a host that withheld less, they took about 40 and 55 s.

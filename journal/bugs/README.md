@@ -1365,8 +1365,9 @@ The command removes the last three from a bug that is no longer open.
 | 4819 | [After `leave`, stock geth panics as it stops, and loses transactions](4819-stock-geth-panics-after-leave.md) | fixed |
 | 4850 | [Load is shed while a starved leader makes way](4850-a-starved-leader-sheds-load.md) | partly fixed |
 | 4851 | [At full load, a chain's node that has fallen behind its standby may not catch up](4851-a-trailing-node-never-catches-up.md) | partly fixed |
-| 4852 | [Under load, the checker found three answers with an unexpected reason](4852-two-wrong-reasons-under-load.md) | open |
+| 4852 | [In overload, the checker took a true refusal of a hijacked bundle for a wrong one](4852-two-wrong-reasons-under-load.md) | fixed |
 | 4860 | [A catch-up on a slow link sends the same entries again and again](4860-a-catch-up-on-a-slow-link-stalls.md) | fixed |
+| 4880 | [A replaced request gets chain_lagging, and not nonce_too_low](4880-a-replaced-request-gets-chain-lagging.md) | open |
 | 4900 | [A gateway's stop could cut off the longest call](4900-a-stop-cuts-off-the-longest-call.md) | fixed |
 | 4901 | [One flipped bit in an engine's `genesis.json` kept its chain down](4901-a-bit-in-an-engines-genesis-keeps-its-chain-down.md) | fixed |
 | 4902 | [A leader that loses packets keeps the lead](4902-a-lossy-leader-keeps-the-lead.md) | open |

@@ -20,9 +20,34 @@ No audit found a violation. The checker found two kinds, both in `final`. Only e
 refused as `overloaded` ([3465](../bugs/3465-catching-up-on-a-shared-disk.md)). The restarts of two chains refused 231 requests ([3463](../bugs/3463-a-chains-restart-refuses-requests.md)).
 This was before the fix of [bug 4511](../bugs/4511-a-collapse-after-a-flood.md), which such stalls can cause.
 
-**`final`.** In the first run about two thirds of the load were refused from the second second on, while the host withheld six cores on average. Two calls broke the rule of G48 ([4852](../bugs/4852-two-wrong-reasons-under-load.md)).
+**`final`.** In the first run about two thirds of the load were refused from the second second on, while the host withheld six cores on average. Two calls broke the checker's rule for G48, which proved too narrow ([4852](../bugs/4852-two-wrong-reasons-under-load.md)).
 The others were stopped by [bug 4851](../bugs/4851-a-trailing-node-never-catches-up.md). In their calm phases the host withheld 3 to 5 cores. Release 6 had a p99 of 14.2 ms there, on another host. We did not run the two in turn,
 so a loss of speed in this network is not ruled out.
 
 One more run of `final` had 6,000 requests a second and three crowded cores, to look for the failure of G48. It played the whole script, and that rule held. It missed every limit on time: service was back 13.7 s after the
 replicas, and a halted chain's legs missed outside the time that is excused.
+
+## `final` again, in turn with release 6
+
+A later check used another such machine, and eed08377 for release 7. Release 6 is 4508e018, the commit after f030f396, which is the first whose bench can make this load.
+The first four runs ended after 18 s of load, before any fault. Every audit was clean, and the rule of G48 held.
+
+| run | release | calm p50 / p99, ms | served of 400,139 | most cores withheld | cores: chains; sequencers; gateways; members; oracles |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 6 | 8.7 / 37.9 | 399,628 | 1.0 | 6.9; 5.4; 4.8; 1.9; 0.7 |
+| 2 | 7 | 8.2 / 28.0 | all | 1.4 | 7.0; 5.1; 4.9; 1.4; 0.6 |
+| 3 | 6 | 7.9 / 33.8 | 399,661 | 4.3 | 6.9; 5.2; 5.0; 1.3; 0.6 |
+| 4 | 7 | 9.1 / 42.6 | all | 3.6 | 6.9; 5.2; 5.0; 1.4; 0.5 |
+| 5, the whole script | 7 | 10.4 / 43.0 | all | 2.8 | 6.5; 4.8; 5.2; 2.1; 0.7 |
+
+**These runs show no loss of speed in release 7, and neither release meets G41 in this network.** With its standbys, engines and clients, it kept 73 to 80% of the cores busy before any fault, and left 14% idle.
+So a host that withholds a few cores overloads it, which fits the earlier runs' p99 and refusals.
+
+**Run 5 played the whole script**, in 257 s to the last fault. Neither the audit nor the checker found a violation in 11.1 million requests. Only the halted chain's legs missed, in 5,318 of the bench's promises. It **failed** three limits on time:
+
+- G41, by its p99.
+- G18: the recorder had one gap of 554 ms, while quay was rebuilding. The bench's longest outside the outage was 218 ms.
+- G22: service was back 4.7 s after the replicas, and not within 3 s. We did not keep the logs that would give the cause.
+
+The acts in which ferrow and quay lost their disks took 42 and 57 s, of the 90 s after which the script stops. Both nodes then waited for cores about half of the time, and their loops stalled for up to 0.9 s.
+So `final` ends only if the host leaves enough cores for [bug 4851](../bugs/4851-a-trailing-node-never-catches-up.md), which stays open.
