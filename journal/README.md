@@ -371,6 +371,7 @@ has the latest figures.
   at twice the load on one machine is worse than release 2's.
 - [runs/figures-of-release-4.md](runs/figures-of-release-4.md): Release 4 meets 15 ms on a quiet host, and every workload
   had a clean audit. One run stalled for seconds with no fault.
+- [runs/cost-of-release-7.md](runs/cost-of-release-7.md): The last fixes show no cost at the full load, and each release missed the target in one run of three.
 - [runs/schedules-of-release-7.md](runs/schedules-of-release-7.md): Three of the six fault schedules held their limits at full load.
 - [runs/seeds-of-release-5.md](runs/seeds-of-release-5.md): Fresh seeds of whole nodes by commit, and what failed.
 - [runs/check-of-the-last-fixes.md](runs/check-of-the-last-fixes.md): An independent check of release 6's last fixes, and of the tests that they changed.

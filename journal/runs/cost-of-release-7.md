@@ -32,3 +32,34 @@ Run 3 served 54% of its requests. In run 6 the nodes took 11.8 cores, and wrote 
 
 Two costs are suspected, from a busy host. The engine's check of each seal cost about 7% of its legs a second. `BenchmarkBook` went from
 between 2.1 and 3.0 µs to between 2.7 and 4.0 µs.
+# What the last fixes of release 7 cost
+
+Release 6, `f030f396`, ran in turn with release 7 at `61933405`, which has the 84 commits since `7915909b`. The method is that of [the earlier figures](figures-of-release-7.md): one fresh 32-core EPYC
+virtual machine with one disk, 10 s of the floor, and then all of steady.json with a new seed. **All six runs are here, none was repeated, and all count**, since the host never withheld over three cores.
+Everything was served, no leader changed, nothing broke, and every audit was clean.
+
+Times are in milliseconds, as p50 / p99. Cores, GiB and MB/s are the nodes'.
+
+| run | commit | seed | p50 / p99 | p99.9 | worst 10 s | floor | fsync | cores | GiB | MB/s | the leader's bytes; µs | stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | f030f396 | 652958015 | 4.50 / 10.5 | 15.7 | 12.7 | 2.00 / 3.74 | 0.73 / 2.8 | 12.5 | 4.53 | 401 | 2,299; 11.5 | 1.4 |
+| 2 | 61933405 | 670344117 | 3.96 / 8.3 | 11.2 | 9.0 | 1.88 / 3.43 | 0.63 / 2.1 | 11.7 | 4.44 | 398 | 2,318; 11.8 | 0.4 |
+| 3 | f030f396 | 169814340 | 4.01 / 8.2 | 10.9 | 8.7 | 1.88 / 3.38 | 0.63 / 2.1 | 11.5 | 4.53 | 403 | 2,305; 11.5 | 0.3 |
+| 4 | 61933405 | 580786932 | 4.32 / 13.8 | 20.7 | **18.1** | 1.86 / 3.35 | 0.66 / 4.8 | 11.2 | 4.52 | 396 | 2,315; 11.4 | 0.2 |
+| 5 | f030f396 | 164089698 | 4.13 / 9.3 | 18.9 | **15.5** | 1.89 / 3.49 | 0.65 / 2.1 | 11.6 | 4.48 | 402 | 2,300; 11.5 | 0.2 |
+| 6 | 61933405 | 858952867 | 4.05 / 8.8 | 12.3 | 10.3 | 1.84 / 3.52 | 0.65 / 2.2 | 11.7 | 4.52 | 399 | 2,317; 11.7 | 2.0 |
+
+**Each release missed the target of 15 ms in every 10 s in one run of three.** In run 4 the p99 was 12 to 23 ms for 17 s on end, and the nodes logged 52 slow seconds, all for the disk
+([bug 48](../bugs/048-p99-over-15-ms.md)). Run 5 had two slow seconds in a row, with a p99 of 30 and 21.
+
+| median and range | release 6 | release 7 | release 7 before these fixes, at 979a69bc on another machine |
+| --- | --- | --- | --- |
+| p50 | 4.13; 4.01 to 4.50 | 4.05; 3.96 to 4.32 | 4.07; 3.84 to 4.10 |
+| p99 | 9.3; 8.2 to 10.5 | 8.8; 8.3 to 13.8 | 8.5; 8.3 to 9.0 |
+| the worst 10 s | 12.7; 8.7 to 15.5 | 10.3; 9.0 to 18.1 | 9.1; 8.6 to 14.4 |
+| cores | 11.6; 11.5 to 12.5 | 11.7; 11.2 to 11.7 | 11.85; 11.7 to 11.9 |
+| MB/s | 402; 401 to 403 | 398; 396 to 399 | 397; 396 to 398 |
+| the leader's bytes a request | 2,300; 2,299 to 2,305 | 2,317; 2,315 to 2,318 | 2,314; 2,312 to 2,315 |
+
+**These runs show no cost of the fixes at this load.** Release 7's medians of latency, cores and memory lie within release 6's range, as they did before. But `7915909b` itself did not run,
+and three runs can show neither a cost of a few percent nor whether one release meets a slow disk more often. No other workload ran.
