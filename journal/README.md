@@ -371,7 +371,7 @@ has the latest figures.
   at twice the load on one machine is worse than release 2's.
 - [runs/figures-of-release-4.md](runs/figures-of-release-4.md): Release 4 meets 15 ms on a quiet host, and every workload
   had a clean audit. One run stalled for seconds with no fault.
-- [runs/cost-of-release-7.md](runs/cost-of-release-7.md): The last fixes show no cost at the full load, and each release missed the target in one run of three.
+- [runs/cost-of-release-7.md](runs/cost-of-release-7.md): Release 7 against release 6. The first fixes cost about 5%, and the last show no cost.
 - [runs/schedules-of-release-7.md](runs/schedules-of-release-7.md): Three of the six fault schedules held their limits at full load.
 - [runs/seeds-of-release-5.md](runs/seeds-of-release-5.md): Fresh seeds of whole nodes by commit, and what failed.
 - [runs/check-of-the-last-fixes.md](runs/check-of-the-last-fixes.md): An independent check of release 6's last fixes, and of the tests that they changed.
@@ -383,7 +383,6 @@ has the latest figures.
 - [runs/check-of-results-and-pruning.md](runs/check-of-results-and-pruning.md): Streams, trials and pruned reads against stock geth under faults, and two ways to a penalty.
 - [runs/release-6-under-one-generator.md](runs/release-6-under-one-generator.md): Releases 5 and 6 at the full load, with the same load generator.
 - [runs/cost-of-the-new-path.md](runs/cost-of-the-new-path.md): The new path against release 5, at the full load.
-- [runs/cost-of-release-7.md](runs/cost-of-release-7.md): Release 7 against release 6, with one run that counts.
 - [runs/failures-before-release-7.md](runs/failures-before-release-7.md): Each test that failed on the way to release 7, and why.
 - [runs/check-of-exits-and-keys.md](runs/check-of-exits-and-keys.md): An independent check of withdrawals, open promises, the operator's key, and chains that join and leave.
 - [runs/review-of-the-tests-of-release-7.md](runs/review-of-the-tests-of-release-7.md): Which tests and guarantees release 7 has changed, and what stands.

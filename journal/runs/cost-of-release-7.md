@@ -32,7 +32,8 @@ Run 3 served 54% of its requests. In run 6 the nodes took 11.8 cores, and wrote 
 
 Two costs are suspected, from a busy host. The engine's check of each seal cost about 7% of its legs a second. `BenchmarkBook` went from
 between 2.1 and 3.0 µs to between 2.7 and 4.0 µs.
-# What the last fixes of release 7 cost
+
+## The last fixes
 
 Release 6, `f030f396`, ran in turn with release 7 at `61933405`, which has the 84 commits since `7915909b`. The method is that of [the earlier figures](figures-of-release-7.md): one fresh 32-core EPYC
 virtual machine with one disk, 10 s of the floor, and then all of steady.json with a new seed. **All six runs are here, none was repeated, and all count**, since the host never withheld over three cores.
