@@ -11,5 +11,5 @@
 - **Fix:** While dials queue, a call gives up once it has no connection and under one and a half round trips left. A dial then outlasts
   its call by two round trips. In 22 stories, 16 of them without connections, the gateway served at least 84% of its capacity. Giving up,
   with only those calls' dials going on, reached 52 to 67%.
-- **Cost:** Each call between nodes that has a deadline gets one more context. It was not tried on real processes.
+- **Cost:** Each call between nodes that has a deadline gets one more context. The margin was thin: see bug 4905. It was not tried on real processes.
 - **Test:** `TestAGatewayWithoutConnectionsServesMostOfItsCapacityInAFloodOfReads`

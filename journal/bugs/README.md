@@ -1373,6 +1373,7 @@ The command removes the last three from a bug that is no longer open.
 | 4902 | [A leader that loses packets keeps the lead](4902-a-lossy-leader-keeps-the-lead.md) | open |
 | 4903 | [An old copy of a gateway's directory erased the receipts that it had saved](4903-an-old-copy-of-a-gateway-erases-its-receipts.md) | fixed |
 | 4904 | [A flood of `eth_blockNumber` takes a core of its gateway](4904-a-flood-of-block-numbers-takes-a-core.md) | open |
+| 4905 | [In a flood, reads began too late to outlast a hiccup](4905-reads-begin-too-late-in-a-flood.md) | fixed |
 | 4920 | [One address within its rate makes other clients' look-ups fail](4920-one-address-makes-other-look-ups-fail.md) | fixed |
 | 4921 | [A receipt that a lost block had honored reads `unknown` in the successor](4921-a-lost-verdict-reads-unknown.md) | fixed |
 | 4922 | [A dump, a key or a certificate that Windows has saved is refused](4922-files-from-windows-are-refused.md) | fixed |

@@ -16,6 +16,7 @@ These are the tests and scripts that failed after `7915909b`, except in the midd
 | The test of `pack`, for 43 minutes | It expected the earlier defaults. | It expects the new ones. |
 | `TestSeeds`, twice, and one seed of the clocks | They ran out of time at the lowest priority. | Smaller searches passed, and that seed passed alone. |
 | One of 12 seeds of a trial with twins' gaps | By reading, the judge read pruned promises. | The trial was not kept. |
+| Seed 26, in the first full run | In a flood, reads began too late. | [Fixed](../bugs/4905-reads-begin-too-late-in-a-flood.md). |
 | The fault schedules at full load | See [their runs](schedules-of-release-7.md). | Open. |
 
 ## The scripts of the independent checks

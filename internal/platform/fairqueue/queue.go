@@ -88,10 +88,10 @@ func (q *Queue) Take(ctx context.Context) (permit *Permit, err error) {
 }
 
 // DoInTime is Do for work that must end by the deadline of ctx, and is costly to abandon. It gives up waiting once only a
-// fifth of the time is left. Otherwise a long queue would start all its work just too late, and never finish any.
+// third of the time is left. Otherwise a long queue would start all its work just too late, and never finish any.
 func (q *Queue) DoInTime(ctx context.Context, work func() error) error {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		waiting, cancel := context.WithDeadline(ctx, deadline.Add(-time.Until(deadline)/5))
+		waiting, cancel := context.WithDeadline(ctx, deadline.Add(-time.Until(deadline)/3))
 		defer cancel()
 		ctx = waiting
 	}
