@@ -50,7 +50,7 @@ A follower that is slower than a surge fell behind without bound ([bug 3340](bug
 | The follower leaves its book alone until its log is whole. | Not built. It does nothing for a slow link or disk. |
 | **The log's rate limit, but never below its floor of 32 MiB/s.** | Chosen. That is about the full load, so G58 holds up to there. Nothing is slowed for a follower that has stopped, is slower than the floor, or is not needed. |
 
-In the unit test, 100 MiB/s are offered for 5 s beside a follower that takes 40. The failover takes 7.7 s before, and 1.7 s now.
+In the unit test, 100 MiB/s are offered for 5 s beside a follower that takes 40. The failover takes 7.7 s before, and 1.5 s now.
 
 Real processes ran on a very busy machine, once each. 4,500 large requests a second made about 63 MiB/s of log, a follower's connections were limited to 43, and the leader was killed 12 s later.
 

@@ -116,8 +116,9 @@ func (s *surge) failOver() time.Duration {
 func TestAFailoverInASurgeDoesNotWaitLongForASlowFollower(t *testing.T) {
 	s := newSurge(t, []string{"a", "b", "c"}, 40)
 	s.offer(100, 3*time.Second)
-	if got := 100 * s.offer(100, 2*time.Second); got < 35 {
-		t.Errorf("the leader took %.0f MiB/s beside a follower that takes 40", got)
+	// The leader first makes up for the lag of the surge's beginning, when it knew no pace.
+	if first, later := 100*s.offer(100, 2*time.Second), 100*s.offer(100, 2*time.Second); first < 32 || later < 38 {
+		t.Errorf("the leader took %.0f and then %.0f MiB/s beside a follower that takes 40", first, later)
 	}
 	gap := s.failOver()
 	t.Log("the failover took", gap)

@@ -3,8 +3,8 @@
 - **State:** partly fixed
 - **Found by:** [a surge on separate machines](../runs/machines-of-release-6.md#the-surge)
 - **Kind:** slow or stopped
-- **Known issue:** A follower that takes under 32 MiB/s of a log that grows faster falls behind, and the leader does not wait for it. If the leader then dies, no receipt comes until
-  that follower has caught up (G17).
+- **Known issue:** A follower that takes under about 45 MiB/s of a log that grows faster can fall behind, and the leader does not wait for it. If the leader then dies, no receipt comes until
+  that follower has caught up, which took 10 s at 35 MiB/s (G17).
 - **No test:** What remains is a case of [bug 15](015-leader-lost-while-follower-behind.md), which has one.
 - **How it showed:** The leader was killed while it served 150,000 requests a second. Its successor was elected within 0.2 s, and served 5.7 s later. The audit failed for that gap alone. No promise broke.
 - **Cause:** The third sequencer's host withheld 4 of its 8 cores. Its event loop was always busy, nine tenths of it in the book, and its log was 1,100 entries behind.
@@ -12,5 +12,5 @@
 - **Fix:** Above 32 MiB/s, the log's rate limit follows a follower that a successor would need, and holds it about a second behind.
   [needed-follower.md](../needed-follower.md#a-follower-that-is-slow) has the options and numbers.
 - **Cost:** In such a surge one slow follower lowers the capacity, and the excess is refused. G58 has that new limit, since the 3 s of a failover come first.
-- **Test:** `TestAFailoverInASurgeDoesNotWaitLongForASlowFollower`, whose failover takes 7.7 s without the fix and 1.7 with it. `TestNoRequestWaitsForAFollowerInVain` has the cases in which nothing may be slowed.
-- **What remains:** A follower that is slower still counts as lost. The surge on separate machines has not been run again.
+- **Test:** `TestAFailoverInASurgeDoesNotWaitLongForASlowFollower`, whose failover takes 7.7 s without the fix and 1.5 with it. `TestNoRequestWaitsForAFollowerInVain` has the cases in which nothing may be slowed.
+- **What remains:** A follower counts as lost whenever its pace dips under 32 MiB/s, and the limit then lets go. See [the runs on separate machines](../runs/a-slow-follower-on-machines.md).

@@ -18,7 +18,8 @@ const (
 	// heldLag is the time to catch up at which a slow follower is held. From half of it on, the log is slowed gradually.
 	heldLag = time.Second
 	// leastPaceShare is the part of a follower's pace at which the log may grow however far behind that follower is.
-	leastPaceShare = 0.9
+	// It must leave room for a pace that is measured too high.
+	leastPaceShare = 0.5
 )
 
 // growth says how many bytes of entries lie before an index, of those that this process has applied.
