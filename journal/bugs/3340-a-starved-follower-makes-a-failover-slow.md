@@ -3,8 +3,8 @@
 - **State:** partly fixed
 - **Found by:** [a surge on separate machines](../runs/machines-of-release-6.md#the-surge)
 - **Kind:** slow or stopped
-- **Known issue:** A follower that takes under about 45 MiB/s of a log that grows faster can fall behind, and the leader does not wait for it. If the leader then dies, no receipt comes until
-  that follower has caught up, which took 10 s at 35 MiB/s (G17).
+- **Known issue:** A follower that takes under 48 MiB/s of a log that grows faster can fall behind, and the leader does not wait for it. If the leader then dies, no receipt comes until
+  that follower has caught up, which took 8 to 11 s (G17).
 - **No test:** What remains is a case of [bug 15](015-leader-lost-while-follower-behind.md), which has one.
 - **How it showed:** The leader was killed while it served 150,000 requests a second. Its successor was elected within 0.2 s, and served 5.7 s later. The audit failed for that gap alone. No promise broke.
 - **Cause:** The third sequencer's host withheld 4 of its 8 cores. Its event loop was always busy, nine tenths of it in the book, and its log was 1,100 entries behind.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** [an independent check](../runs/a-slow-follower-on-machines.md) of the fix of bug 3340, on separate machines
-- **How it showed:** With a follower's link at 47 MiB/s in a surge, that follower fell 4 s behind, and the leader's death left gaps of 5.0 and about 5.5 s (G17).
+- **How it showed:** With a follower's link at 48 MiB/s in a surge, that follower fell 4 s behind, and the leader's death left gaps of 5.0 and 5.8 s (G17).
 - **Cause:** The limit never fell below 90% of the follower's pace. That pace is the better of two noisy measurements, and so is probably too high by more.
 - **Fix:** The limit goes on falling with the lag, down to half the pace. The gaps were then 2.8 and 1.8 s.
 - **Cost:** After a surge begins, the leader takes less for some seconds: 34 MiB/s in place of 36 beside a follower that takes 40.
