@@ -114,16 +114,20 @@ func (s *surge) failOver() time.Duration {
 
 // Guarantees: G17.
 func TestAFailoverInASurgeDoesNotWaitLongForASlowFollower(t *testing.T) {
-	s := newSurge(t, []string{"a", "b", "c"}, 40)
-	s.offer(100, 3*time.Second)
 	// The leader first makes up for the lag of the surge's beginning, when it knew no pace.
-	if first, later := 100*s.offer(100, 2*time.Second), 100*s.offer(100, 2*time.Second); first < 32 || later < 38 {
-		t.Errorf("the leader took %.0f and then %.0f MiB/s beside a follower that takes 40", first, later)
-	}
-	gap := s.failOver()
-	t.Log("the failover took", gap)
-	if gap > 2*time.Second {
-		t.Errorf("the failover took %v", gap)
+	for _, leastPaces := range [][]float64{{32}, {32, 38}} {
+		s := newSurge(t, []string{"a", "b", "c"}, 40)
+		s.offer(100, 3*time.Second)
+		for _, least := range leastPaces {
+			if got := 100 * s.offer(100, 2*time.Second); got < least {
+				t.Errorf("the leader took %.0f MiB/s, and not %.0f, beside a follower that takes 40", got, least)
+			}
+		}
+		gap := s.failOver()
+		t.Log("the failover took", gap)
+		if gap > 2*time.Second {
+			t.Errorf("the failover took %v", gap)
+		}
 	}
 }
 
