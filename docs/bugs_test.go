@@ -18,7 +18,7 @@ var (
 	bugTitle = regexp.MustCompile(`^# (\d+)\. (.*)`)
 	bugState = regexp.MustCompile(`(?m)^- \*\*State:\*\* (fixed|limit|partly fixed|open)$`)
 	// openBugField matches the name and the text of each field that only an open bug has.
-	openBugField = regexp.MustCompile(`(?m)^- \*\*(Kind|Known issue|No test):\*\* (.*\n(?:  .*\n)*)`)
+	openBugField = regexp.MustCompile(`(?m)^- \*\*(Kind|Known issue|In short|No test):\*\* (.*\n(?:  .*\n)*)`)
 
 	expectedFailure = regexp.MustCompile(`(?:knownbug\.Expect|knownBug)\([\w.]+, (\d+),`)
 )
@@ -26,7 +26,8 @@ var (
 // A bugKind is a section of the known issues.
 type bugKind struct {
 	name, heading string
-	isInREADME    bool
+	// isInREADME says that the README describes these bugs. It only names the others, which docs/known-issues.md describes.
+	isInREADME bool
 }
 
 var bugKinds = []bugKind{
@@ -41,9 +42,9 @@ var bugKinds = []bugKind{
 
 // A bug is what a file of journal/bugs says of itself. The README there describes the fields.
 type bug struct {
-	number                      int
-	file, title, state          string
-	kind, knownIssue, whyNoTest string
+	number                               int
+	file, title, state                   string
+	kind, knownIssue, inShort, whyNoTest string
 }
 
 func (b bug) isOpen() bool { return b.state == "open" || b.state == "partly fixed" }
@@ -75,7 +76,8 @@ func readBug(t *testing.T, path string) bug {
 	for _, match := range openBugField.FindAllStringSubmatch(text, -1) {
 		fields[match[1]] = strings.Join(strings.Fields(match[2]), " ")
 	}
-	return bug{number, filepath.Base(path), title[2], states[0], fields["Kind"], fields["Known issue"], fields["No test"]}
+	inShort := cmp.Or(fields["In short"], title[2]+".")
+	return bug{number, filepath.Base(path), title[2], states[0], fields["Kind"], fields["Known issue"], inShort, fields["No test"]}
 }
 
 func TestGeneratedIndexOfBugsIsCurrent(t *testing.T) {
@@ -91,24 +93,27 @@ func TestGeneratedKnownIssuesAreCurrent(t *testing.T) {
 	all := bugs(t)
 	var page, readme strings.Builder
 	for _, kind := range bugKinds {
-		if list := listIssues(t, all, kind, "docs"); list != "" {
-			fmt.Fprintf(&page, "\n## %s\n\n%s", kind.heading, list)
-		}
 		if kind.isInREADME {
-			list := cmp.Or(listIssues(t, all, kind, "."), "None is known.\n")
-			fmt.Fprintf(&readme, "\n### %s\n\n%s", kind.heading, list)
+			list := cmp.Or(listIssues(t, all, kind, ".", described), "  - None is known.\n")
+			fmt.Fprintf(&readme, "- **%s**\n%s", kind.heading, list)
+		} else if list := listIssues(t, all, kind, ".", named); list != "" {
+			fmt.Fprintf(&readme, "- **%s**\n%s", kind.heading, list)
+			fmt.Fprintf(&page, "- **%s**\n%s", kind.heading, listIssues(t, all, kind, "docs", described))
 		}
 	}
-	checkGenerated(t, "docs/known-issues.md", page.String()+"\n")
-	checkGenerated(t, "README.md", readme.String()+"\n")
+	checkGenerated(t, "docs/known-issues.md", "\n"+page.String()+"\n")
+	checkGenerated(t, "README.md", "\n"+readme.String()+"\n")
 }
 
-// listIssues lists the open bugs of one kind, for a document in dir.
-func listIssues(t *testing.T, all []bug, kind bugKind, dir string) string {
+func described(b bug) string { return b.knownIssue }
+func named(b bug) string     { return b.inShort }
+
+// listIssues lists the open bugs of one kind with their texts, for a document in dir.
+func listIssues(t *testing.T, all []bug, kind bugKind, dir string, text func(bug) string) string {
 	var list strings.Builder
 	for _, b := range all {
 		if b.isOpen() && b.kind == kind.name {
-			fmt.Fprintf(&list, "- [%d](%s): %s\n", b.number, b.file, b.knownIssue)
+			fmt.Fprintf(&list, "  - [%d](%s): %s\n", b.number, b.file, text(b))
 		}
 	}
 	return linkTarget.ReplaceAllStringFunc(list.String(), func(link string) string {

@@ -7,16 +7,18 @@ import (
 )
 
 func TestTheManualStaysShort(t *testing.T) {
-	const readmeLimit, manualLimit = 120, 3000
+	// The README's limit is for the text before its list of open bugs, which has a line for each. The manual's includes that list.
+	const readmeLimit, manualLimit = 100, 3000
 	pages, err := filepath.Glob("*.md")
 	if err != nil || len(pages) == 0 {
 		t.Fatalf("found no pages: %v", err)
 	}
-	readme := strings.Count(read(t, filepath.Join(root, "README.md")), "\n")
-	if readme > readmeLimit {
-		t.Errorf("the README has %d lines, and may have %d; move details to a page in docs", readme, readmeLimit)
+	readme := read(t, filepath.Join(root, "README.md"))
+	prose, _, _ := strings.Cut(readme, generatedStart)
+	if lines := strings.Count(prose, "\n"); lines > readmeLimit {
+		t.Errorf("the README has %d lines before its list, and may have %d; move details to a page in docs", lines, readmeLimit)
 	}
-	manual := readme
+	manual := strings.Count(readme, "\n")
 	for _, page := range pages {
 		manual += strings.Count(read(t, page), "\n")
 	}

@@ -30,7 +30,7 @@ type evidence struct {
 	recorderMisses []miss    // has one item for each missed leg of the recorder's promises
 }
 
-// A benchReport is the part of the bench's report that the schedule rules read. docs/bench.md describes the report.
+// A benchReport is the part of the bench's report that the schedule rules read. workloads/report.md describes the report.
 type benchReport struct {
 	// Violations are the audit's findings. Each begins with the text of the audit's rule.
 	Violations []string `json:"violations"`

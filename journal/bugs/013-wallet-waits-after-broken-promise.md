@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
 - **Kind:** missed answer
+- **In short:** After a wallet's promise breaks, its receipt stays null.
 - **Known issue:** After a wallet's promise breaks, its receipt stays null, and ethers' `wait` can go on until its timeout.
 - **How it showed:** The transaction's receipt stays null, and nothing says why.
 - **Cause:** A chain drops a late leg, and nobody sends the transaction again.

@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
 - **Kind:** slow or stopped
+- **In short:** If the leader is lost while another sequencer is far behind, service can stop for over 3 s.
 - **Known issue:** If the leader is lost while another sequencer is far behind, service waits until that one has caught
   up. At full load that is up to 500 MB, which takes over 3 s on a slow link or disk. It stays behind while the log grows faster than its link
   carries (G17, G18, G23).

@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
 - **Kind:** missed answer
+- **In short:** In a flood of old repeats, some get `outcome_unknown` at first.
 - **Known issue:** If clients repeat more old requests than the leader can sign again in 4 s, the rest get
   `outcome_unknown`. They get their promise when they ask again (G6).
 - **How it showed:** Clients repeated 100,000 requests at once, and 63,684 were declined after 2 s.

@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
 - **Kind:** slow or stopped
+- **In short:** Few requests are served once the sequencers' writes take over 1.8 s.
 - **Known issue:** Once every write of the sequencers takes over 1.5 s, some requests get no receipt, and more than in
   release 4. Beyond 1.8 s, few get one (G16).
 - **How it showed:** With every write of the sequencers taking 1.6 s, there was no new receipt for 19.4 s of 20.

@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
 - **Kind:** slow or stopped
+- **In short:** Light clients wait as a steep flood begins, and on nodes that are short of cores.
 - **Known issue:** In a steep flood's first half second, light clients wait 300 ms or more. On nodes that are short of
   cores, some wait over 100 ms throughout. They are not told apart from a flood of thousands of addresses (G16).
 - **How it showed:** At four to five times the load that a gateway could serve, up to 22% of a light client's requests

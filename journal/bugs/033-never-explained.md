@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
 - **Kind:** broken promise
+- **In short:** In long runs, promises twice broke for no known cause.
 - **Known issue:** In long runs on separate machines, promises twice broke for no known cause, and a follower once
   stayed behind for two minutes. Neither recurred in an hour at 100,000 a second, nor in an audited one at 40,000 (G18).
 - **No test:** No way to cause it is known.

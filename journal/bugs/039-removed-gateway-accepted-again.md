@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** reading the journal and the documents
 - **Kind:** attack
+- **In short:** A node with an old `network.toml` can accept a revoked certificate.
 - **Known issue:** A node with an old `network.toml` can accept a revoked certificate (G32).
 - **How it showed:** The documents listed both, against G32.
 - **Cause:** A node token was checked only at each call, and the connection that it had moved into the nodes' allowance

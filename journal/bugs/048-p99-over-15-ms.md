@@ -3,6 +3,7 @@
 - **State:** open
 - **Found by:** reading the journal and the documents
 - **Kind:** slow or stopped
+- **In short:** At full load, the p99 latency can be above 15 ms.
 - **Known issue:** At full load the p99 latency can be [above the target of 15 ms](../../docs/performance.md). A virtual disk that all nodes share can turn slow, or stall for half a second (G41).
 - **No test:** It is a latency, which depends on the machine.
 - **How it showed:** At 40,000 requests a second, the previous version met it in some runs and missed it in others.

@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** an independent tester
 - **Kind:** slow or stopped
+- **In short:** A failover that needs a sequencer with slow fsyncs is slow.
 - **Known issue:** A failover that needs a sequencer whose fsyncs take over 70 ms leaves a gap of four to eight fsyncs (G18).
 - **How it showed:** With fsyncs of 150 ms there was no leader for 32 s after the leader's death. With 20 ms the gap was
   0.75 s.

@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** the work on payouts
 - **Kind:** slow or stopped
+- **In short:** One of a chain's two nodes may have to rebuild after a payout.
 - **Known issue:** A chain's two nodes can credit a payout in different blocks if settlement's clock is seconds behind,
   or on an EVM chain after settlement was down for over 30 s. One then rebuilds, having shown nothing (G28).
 - **How it showed:** One node of a chain with a standby was cut off from settlement when a payout fell due. It sealed another

@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** an independent check
 - **Kind:** slow or stopped
+- **In short:** Far beyond `max_accounts`, contract calls become very expensive.
 - **Known issue:** Contracts that pay new addresses far beyond `max_accounts` make all calls very expensive (G42).
 - **How it showed:** A known account could not take its ether out of a known contract.
 - **Cause:** Any contract may pay a new address, and the book cannot tell.

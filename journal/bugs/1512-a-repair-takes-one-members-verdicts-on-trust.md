@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** a review
 - **Kind:** attack
+- **In short:** A hostile member can mislead a node that catches up.
 - **Known issue:** A member can give a false checkpoint to a node that catches up, and false blocks or verdicts to one
   that reaches no other member (G34).
 - **How it showed:** Only by reading. A member could give false verdicts, or a false checkpoint, to a node that filled a

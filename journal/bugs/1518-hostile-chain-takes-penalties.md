@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** an independent check, by reading
 - **Kind:** attack
+- **In short:** A hostile chain can stage splits for 20 ether beyond its surety.
 - **Known issue:** A hostile chain can stage splits for 20 ether beyond its surety (G52).
 - **How it showed:** A chain with a surety staged splits for 20 ether in each look-back, and topped its surety up by a few
   wei. Its answers to an import had no end. It was also reported as 1556.

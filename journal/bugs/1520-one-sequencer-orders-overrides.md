@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** a review
 - **Kind:** attack
+- **In short:** One hostile sequencer can stop its log until an override.
 - **Known issue:** One hostile sequencer can stop its log until an override, or keep restarted members down (G44).
 - **How it showed:** Only by reading. An override closes all chains. After the last era, no restart of most sequencers
   and no override succeeded. This file also covers bug 1571.

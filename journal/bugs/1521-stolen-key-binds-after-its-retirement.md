@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** an independent check, by reading
 - **Kind:** attack
+- **In short:** A stolen signing key still binds for up to 210 blocks after its retirement.
 - **Known issue:** A stolen signing key still binds for deadlines up to 210 blocks after `retire-signer --stolen`, and nodes' keys are
   not encrypted (G39).
 - **How it showed:** A retired signing key binds for 900 more settlement blocks. The genesis fixes the operator's key, and

@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** an independent check, by reading
 - **Kind:** attack
+- **In short:** The operator states a leaving chain's balances, and can close it before its users have withdrawn.
 - **Known issue:** The operator states a leaving chain's balances, can close a chain before its users have withdrawn, and
   decides who gets the refund of a held withdrawal (G51).
 - **How it showed:** The record checks only the sum of the balances, and a chain closes without notice. That is also the

@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** an independent check, by reading
 - **Kind:** attack
+- **In short:** Whoever runs a chain can withdraw its users' ether, up to its cap if it has one.
 - **Known issue:** An EVM chain's credits, and any chain's fees, are taken on trust. So whoever runs a chain can withdraw its users' ether: at most
   its surety in all, and what the operator allows beyond it. The surety does not repay that. A chain that the operator has called its own has no cap. On a chain that has brought its own ether, any account can do so.
 - **How it showed:** A false credit gets promises for legs that cannot pay. Slow contracts can also close the chain to

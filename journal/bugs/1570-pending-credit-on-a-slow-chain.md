@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** an independent check, by reading
 - **Kind:** slow or stopped
+- **In short:** On a slow chain, a request that spends a pending credit can get `unavailable`.
 - **Known issue:** No request waits over 8.5 s. So on a slow chain, one that spends a pending credit can get
   `unavailable`.
 - **How it showed:** The documents stated both.

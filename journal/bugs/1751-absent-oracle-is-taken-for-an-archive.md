@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** reading the fix of bug 1331
 - **Kind:** missed answer
+- **In short:** While an oracle is down, the look-up of an unknown hash can be `unavailable`.
 - **Known issue:** The look-up of an unknown hash is `unavailable` on a pruned network with an oracle that was already down
   when the gateway was added, or that went down while the gateway was stopped, or if the gateway was stopped for over ten minutes (G28).
 - **How it showed:** `keelhaul_getTransactionStatus` gave null before. A statement from the start, which said `pruned`, is

@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** an independent tester
 - **Kind:** missed answer
+- **In short:** While no oracle answers, a late request can get `unavailable` in place of `expired`.
 - **Known issue:** While no oracle answers, a late request can get `unavailable` with `limitsPassed` in place of `expired`. A
   program that does not read that field keeps repeating it (G28).
 - **No test:** `TestALateRequestIsToldThatItsLimitsHavePassedWhileNoOracleAnswers` pins today's answer.

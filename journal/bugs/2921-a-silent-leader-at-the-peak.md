@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** a benchmark
 - **Kind:** slow or stopped
+- **In short:** Refusals can outlast a slow spell by up to 3 s.
 - **Known issue:** Refusals can go on for up to 3 s after a slow spell, if the leader is then much farther away, and while a sequencer catches up on the same
   cores or link (G16, G41).
 - **How it showed:** In [one run](../failover-at-full-load.md#at-the-peak), a quarter of 80,000 requests a second were refused for eight

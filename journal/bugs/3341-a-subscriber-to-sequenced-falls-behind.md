@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** [a long run on separate machines](../runs/machines-of-release-6.md#the-first-try-at-the-hour)
 - **Kind:** slow or stopped
+- **In short:** One subscriber to `sequenced` gets only about 58,000 promises a second.
 - **Known issue:** One subscriber to `sequenced` gets about 58,000 promises a second, and one that is behind passes over about 100,000. Above those loads it gets `pruned` after a few minutes.
 - **No test:** It is a rate, which depends on the machines.
 - **How it showed:** At 100,000 requests a second, `keelhaul sequenced --chain ferrow` had about 38,000 a second to read. It ended with `pruned` about every three minutes. A reader of 15,000 a second kept up.

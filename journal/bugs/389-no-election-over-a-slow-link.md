@@ -3,6 +3,7 @@
 - **State:** partly fixed
 - **Found by:** an independent tester
 - **Kind:** slow or stopped
+- **In short:** A failover takes over 3 s if the sequencers' round trips exceed 450 ms.
 - **Known issue:** A failover takes up to 6.5 round trips between the sequencers, and so over 3 s if those exceed 450
   ms (G17).
 - **How it showed:** One follower heard the other sequencers 450 ms late, and the leader was killed. Nobody got a

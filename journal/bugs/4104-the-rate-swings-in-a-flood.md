@@ -2,6 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** slow or stopped
+- **In short:** In a flood, the rate that is served swings, and the first requests wait.
 - **Known issue:** Beyond the capacity of separate machines, the rate served varies by up to a quarter from second to second, and a flood's first requests can wait over a second (G16).
 - **No test:** What is left takes a flood on separate machines.
 - **Found by:** an independent check on separate machines

@@ -2,6 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** slow or stopped
+- **In short:** A chain with a surety closes in outages of the members through which other chains serve.
 - **Known issue:** A chain with a surety closes within a second of the loss of most members, and in a failover of members of release 6. After an outage of the sequencers it opens up to a settlement block late (G17, G19, G22, G28, G30).
 - **Found by:** an independent check, by reading
 - **How it showed:** The limits of G52 had come to overrule those guarantees, with no proof that they must. G28 allows 15 s without settlement.

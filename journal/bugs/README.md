@@ -14,9 +14,10 @@ overwrites any conflict in what it writes.
 | State | `fixed`, `partly fixed`, `open` or `limit`. A *limit* has a proof in its file that no fix exists, or lies in another program. It is no known issue, and the manual states it where a user would meet it. |
 | Kind | For a bug that is open or partly fixed: `loss`, `wrong answer`, `broken promise`, `slow or stopped`, `missed answer`, `attack` or `weak test`. |
 | Known issue | For such a bug: what a user can still meet, with the guarantees that it breaks. |
+| In short | For such a bug, if its title no longer says what is left: one short sentence, for the README. |
 | No test | For such a bug, if no test names it in `knownbug.Expect`: why none does. |
 
-The command removes the last three from a bug that is no longer open.
+The command removes the last four from a bug that is no longer open.
 
 <!-- generated by go test ./docs -rewrite -->
 

@@ -1,4 +1,4 @@
-// Package report turns a history into the bench report of docs/bench.md, and into a summary for people. Every figure
+// Package report turns a history into the bench report of workloads/report.md, and into a summary for people. Every figure
 // comes from the requests themselves, so the report of several load generators is as exact as that of one.
 //
 // report.go defines the report. tally.go and faults.go compute the figures that come from requests, and usage.go and stages.go those
