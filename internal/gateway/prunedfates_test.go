@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestAMissedLegStaysMissedOnceItsBlockIsPruned(t *testing.T) {
@@ -64,6 +65,17 @@ func TestALateRequestIsToldThatItsLimitsHavePassedWhileNoOracleAnswers(t *testin
 	if answer := s.post("/", "keelhaul_promise", request); answer.gist() != "unavailable" || !answer.Error.Data.LimitsPassed {
 		t.Errorf("the answer is %+v", answer.Error)
 	}
+}
+
+func TestALateRequestExpiresWhileNoOracleAnswers(t *testing.T) {
+	s := past{away: "oracle-1 oracle-2", nonces: protocol.NoncesFree}.start(t)
+	request := fmt.Sprintf(`[{"txs":[%s],"expiresAtMs":"%#x"}]`, quoted(oldTx), time.Now().UnixMilli()-1)
+	knownbug.Expect(t, 2125, func() error {
+		if got := s.post("/", "keelhaul_promise", request).gist(); got != "expired" {
+			return fmt.Errorf("the answer is %s (G28)", got)
+		}
+		return nil
+	})
 }
 
 func TestABundlesOtherLegIsNotCalledMissedBeyondTheIndex(t *testing.T) {

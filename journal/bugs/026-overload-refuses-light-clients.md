@@ -19,5 +19,5 @@
   refusals have begun. In the model a light client waits under 50 ms as a slight overload begins, where it waited 300.
 - **Test:** `TestTheHeaviestClientLosesFirst`, `TestALightClientOvertakesAFloodInALine`, `TestALightClientDoesNotWaitBehindTheFramesThatHaveBeenSent` and
   `TestALightClientKeepsItsLatencyInSlightOverload`, whose first part failed before the grants.
-- **No test:** The tail needs nodes that are short of cores. `go test ./e2e -run OverloadFigures -measure -v` shows it.
+- **Expected to fail:** `TestALightClientStaysQuickAsASteepFloodBegins`. The tail needs nodes that are short of cores, and `go test ./e2e -run OverloadFigures -measure -v` shows it.
 - **What remains:** A steep flood's first half second, the tail on starved nodes, and floods of thousands of addresses.

@@ -5,7 +5,7 @@
 - **Kind:** slow or stopped
 - **In short:** On a slow chain, a request for the next block can get `too_early`.
 - **Known issue:** No request waits over 8.5 s. So on a slow chain, one for the next block can get `too_early`.
-- **No test:** That of bug 1570 shows the same bound.
+- **Expected to fail:** `TestARequestWaitsForTheNextBlockOfASlowChain`.
 - **Why it is no limit:** The bound in time is a choice, and nothing proves that no fix exists.
 - **How it showed:** With slots of 12 s, even the next block got "send the request when at most 4 blocks must close
   before it".

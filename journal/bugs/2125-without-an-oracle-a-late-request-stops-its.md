@@ -6,7 +6,7 @@
 - **In short:** While no oracle answers, a late request can get `unavailable` in place of `expired`.
 - **Known issue:** While no oracle answers, a late request can get `unavailable` with `limitsPassed` in place of `expired`. A
   program that does not read that field keeps repeating it (G28).
-- **No test:** `TestALateRequestIsToldThatItsLimitsHavePassedWhileNoOracleAnswers` pins today's answer.
+- **Expected to fail:** `TestALateRequestExpiresWhileNoOracleAnswers`.
 - **How it showed:** With both oracles killed, a request whose block had closed got `unavailable`, and the payments
   behind it became late too. Release 4 said `expired` at once.
 - **Cause:** Since bug 1325, `expired` needs a search of the record. The clients repeat `unavailable` for 10 s, and hold

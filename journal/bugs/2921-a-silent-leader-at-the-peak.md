@@ -16,4 +16,4 @@
   gateways tried wider cuts once a second. With that, refusals could still last for over 6 s in the model. Now they end within 2.8 s, and mostly within 1.6.
 - **Cost:** See [bug 4103](4103-refusals-after-a-one-way-cut.md).
 - **Test:** `TestRefusalsEndWithTheirCause` and `TestRefusalsDoNotOutlastASlowSpell`.
-- **No test:** What is left needs the full load. Play `workloads/failover.json` with `--rate 80000`.
+- **Expected to fail:** `TestRefusalsEndAtOnceIfADistantLeaderFollowsASlowSpell`. A catch-up's part needs the full load: play `workloads/failover.json` with `--rate 80000`.

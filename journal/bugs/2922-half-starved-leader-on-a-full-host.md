@@ -7,4 +7,4 @@
 - **How it showed:** At 30,000 requests a second on a crowded machine, its p50 was 55 ms against 17. Nothing was refused.
 - **Cause:** There, its own threads could cause such stalls, and any other leader's would too. The kernel's count of the time that
   threads wait for a core might tell the two apart, and was not tried.
-- **No test:** It needs a machine that other programs fill.
+- **Expected to fail:** `TestALeaderThatIsStarvedOnAFullMachineNoticesIt`. It gives the rule a full machine's readings.

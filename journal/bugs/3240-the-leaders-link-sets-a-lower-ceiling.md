@@ -4,7 +4,7 @@
 - **Found by:** [runs on separate machines](../runs/machines-of-release-6.md)
 - **Kind:** slow or stopped
 - **Known issue:** The leader sends 2,300 bytes for each request, where release 5 sent as few as 300 under heavy load. So a link of 175 MB/s carries only 76,000 requests a second.
-- **No test:** It is a rate, which depends on the machines.
+- **Expected to fail:** `TestTheLeadersLinkCarriesAnEntryOnce`, which counts the log's part of the bytes.
 - **How it showed:** Of 100,000 requests a second, 56,000 and 53,000 were served. Release 5 reached about 85,000 on the same machines.
 - **Cause:** There are two. [Frames take one path](../one-path.md), so the leader sends more. And once its commits took over 50 ms, it
   [placed entries anew at every cut-off](../where-the-time-goes-on-machines.md#the-fix), and left its links idle meanwhile.

@@ -4,7 +4,7 @@
 - **Kind:** slow or stopped
 - **In short:** In a flood, the rate that is served swings, and the first requests wait.
 - **Known issue:** Beyond the capacity of separate machines, the rate served varies by up to a quarter from second to second, and a flood's first requests can wait over a second (G16).
-- **No test:** What is left takes a flood on separate machines.
+- **Expected to fail:** `TestAFloodsFirstRequestsWaitAtMostASecond`. The swing takes a flood on separate machines.
 - **Found by:** an independent check on separate machines
 - **How it showed:** With 90,000 a second offered for a minute, about 62,000 were served, while the leader was half idle.
 - **Cause:** A gateway took all of a flood's first half second or more, whatever the leader could do, and so made a queue of seconds. And each gateway guessed

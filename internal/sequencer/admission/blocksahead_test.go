@@ -5,8 +5,10 @@ import (
 
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestBlocksAheadCountFromTheArrivalAtTheGateway(t *testing.T) {
@@ -96,4 +98,22 @@ func TestALegThatSpillsDoesNotWaitBeyondItsExpiry(t *testing.T) {
 	if d := r.ask(request); d.Batch == nil {
 		t.Error(d.Refusal)
 	}
+}
+
+func TestARequestWaitsForTheNextBlockOfASlowChain(t *testing.T) {
+	askForNextBlock := func(slotMs int64) error {
+		w := &walletRig{rig: newRig(t, func(g *genesis.Genesis) { g.Chains[ferrow].SlotMs = slotMs })}
+		open := w.windows[ferrow].First
+		w.timeOfDayMs = uint64(w.genesis.SealMs(ferrow, open-1))
+		request := w.call(spend{from: 1})
+		request.Blocks = []protocol.BlockRange{{ChainID: w.genesis.Chains[ferrow].ChainID, Min: open + 1}}
+		if w.send(request); w.outcomes[0].WaitMs > 0 {
+			return nil
+		}
+		return errorOf(w.outcomes[0])
+	}
+	if err := askForNextBlock(6000); err != nil {
+		t.Fatalf("with slots of 6 s: %v", err)
+	}
+	knownbug.Expect(t, 1372, func() error { return askForNextBlock(12_000) })
 }

@@ -1,6 +1,7 @@
 package offer
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/cores"
 	"github.com/keelhaul/keelhaul/internal/sequencer/timing"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 const ms = time.Millisecond
@@ -22,6 +24,21 @@ func TestStallsCountOnlyIfTheyFillATenthOfTheTime(t *testing.T) {
 			t.Errorf("%d stalls of 10 ms count as %v, want %v", c.long, got, c.want)
 		}
 	}
+}
+
+// Another program takes the leader's cores for 40 ms of every 100. Only an idle core lets the leader blame that program.
+func TestALeaderThatIsStarvedOnAFullMachineNoticesIt(t *testing.T) {
+	notice := func(spare float64) error {
+		stalls := append(slices.Repeat([]time.Duration{ms / 2}, 25), 40*ms, 40*ms, 20*ms)
+		if usualStall(stalls, ProcessorInterval, stalledShare(cores.Use{Used: 1, Spare: spare}, 8)) < starvingStall {
+			return errors.New("stalls that fill two fifths of the time do not count (G58)")
+		}
+		return nil
+	}
+	if err := notice(1); err != nil {
+		t.Fatalf("with an idle core: %v", err)
+	}
+	knownbug.Expect(t, 2922, func() error { return notice(0) })
 }
 
 func TestStallsCountAgainstALeaderOnlyWhileTheyGoOn(t *testing.T) {
