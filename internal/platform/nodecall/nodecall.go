@@ -13,6 +13,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -115,7 +116,15 @@ func Probe(request *http.Request, plain *http.Client) (*http.Response, error) {
 		return doAsPublic(request, plain)
 	}
 	ratelimit.NameClient(request)
-	return client.Do(request.WithContext(withDialOrder(request.Context(), handshakeGrace)))
+	var wasKept atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { wasKept.Store(got.Reused) }}
+	ctx := withDialOrder(httptrace.WithClientTrace(request.Context(), trace), handshakeGrace)
+	response, err := client.Do(request.WithContext(ctx))
+	if wasKept.Load() && wasCut(err) {
+		// A host that has lost power has forgotten the others too, and each would fail one more call.
+		client.CloseIdleConnections()
+	}
+	return response, err
 }
 
 // DoRepeatable is Do for a request that is safe to repeat. Between two nodes, it sends the request again if the
@@ -142,8 +151,12 @@ func DoRepeatable(request *http.Request, plain *http.Client) (*http.Response, er
 // certificate. An eviction can end a dial too, but only by closing or resetting the connection.
 func isRefusal(err error) bool {
 	failed, ok := errors.AsType[*net.OpError](err)
-	wasCut := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
-	return ok && !wasCut && (failed.Op == "dial" || failed.Op == "remote error")
+	return ok && !wasCut(err) && (failed.Op == "dial" || failed.Op == "remote error")
+}
+
+// wasCut reports whether err says that the other end has closed or reset the connection.
+func wasCut(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
 // A dialOrder has the context of the request for which a connection is dialled, and says for how long the handshake may

@@ -149,6 +149,36 @@ func TestOnlyARepeatableCallIsSentAgainWhenItsConnectionEnds(t *testing.T) {
 }
 
 // Guarantees: G44.
+func TestACallGetsPastAllConnectionsThatANodeHasForgotten(t *testing.T) {
+	const kept = 40
+	network, listener := becomeGateway(t)
+	var arrived, callers sync.WaitGroup
+	var served atomic.Int32
+	var known sync.Map
+	arrived.Add(kept)
+	serveAs(t, network, config.Oracle, listener, func(_ http.ResponseWriter, r *http.Request) {
+		if served.Add(1) <= kept {
+			known.Store(r.RemoteAddr, true)
+			arrived.Done()
+			arrived.Wait()
+		} else if _, isForgotten := known.Load(r.RemoteAddr); isForgotten {
+			// A host that has lost power ends each connection only when it is next used.
+			panic(http.ErrAbortHandler)
+		}
+	})
+	for range kept {
+		callers.Go(func() {
+			if err := askOracle(t, Do, network); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	callers.Wait()
+	if err := askOracle(t, DoRepeatable, network); err != nil || served.Load() != kept+2 {
+		t.Errorf("the call ended with %v after %d tries, where the second should be served", err, served.Load()-kept)
+	}
+}
+
 func TestAHandshakeOutlastsACallThatIsAbandoned(t *testing.T) {
 	network, listener := becomeGateway(t)
 	ctx, abandon := context.WithCancel(t.Context())
