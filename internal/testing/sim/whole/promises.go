@@ -31,6 +31,8 @@ type promises struct {
 	overriddenAt moment
 	// setbacks are the times at which a user was told to use a nonce again.
 	setbacks []setback
+	// calledPaid are the legs from before an override whose report as a split got no refusal.
+	calledPaid []promise.Leg
 }
 
 // A setback is right only if the user's promise for that nonce broke.

@@ -77,6 +77,7 @@ func (w *world) play() {
 	if final == nil {
 		return
 	}
+	defer w.judgeCalledPaid(final)
 	w.judgeLedger(final)
 	w.judgeStatements(final)
 	if final.lacksBlocks() {

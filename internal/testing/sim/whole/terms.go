@@ -140,8 +140,28 @@ func (u *users) crySplit(r *request) {
 		})
 		reason := refusalIn(err).Reason
 		u.judge.counts["false report of a split: "+reason]++
-		if err == nil || reason != "no_split" && !isUndecided(reason) {
+		if err == nil && u.wasOverriddenSince(r.sent) {
+			u.calledPaid = append(u.calledPaid, promise.Leg{
+				ChainID: r.txs[i].ChainId().Uint64(), BlockNumber: promise.BlockNumber(landed.BlockNumber),
+				Position: promise.Position(landed.TransactionIndex), TxHash: r.txs[i].Hash(),
+			})
+		} else if err == nil || reason != "no_split" && !isUndecided(reason) {
 			u.judge.violate(rightVerdict, "leg %d of the request of %v was reported as a split, and got: %v", i, r.sent, err)
 		}
+	}
+}
+
+// judgeCalledPaid checks that a split was called paid only for the leg of a broken promise that was claimed. That payment stands
+// for the split's, and judgeLedger sees any other.
+func (w *world) judgeCalledPaid(final *outcome) {
+	for _, leg := range w.users.calledPaid {
+		isClaimed := slices.ContainsFunc(w.claimedPromises(), func(p *promise.Promise) bool { return slices.Contains(p.Legs, leg) })
+		isBroken := slices.ContainsFunc(final.promises, func(p *judgedPromise) bool {
+			return p.verdict.Status == "broken" && slices.Contains(p.Legs, leg)
+		})
+		if !isClaimed || !isBroken {
+			w.judge.violate(rightVerdict, "the split of %+v was called paid, and no claim of a broken promise has that leg", leg)
+		}
+		w.judge.counts["splits that a claim has paid"]++
 	}
 }
