@@ -90,7 +90,7 @@ func (w *Withdrawal) UnmarshalJSON(text []byte) error {
 
 // Withdrawals describe one account on one chain. Amounts are in wei.
 type Withdrawals struct {
-	// Available is the most that all accounts together can take off the chain.
+	// Available is the most that the account can take off the chain. Unless that has its own ether, all accounts share this amount.
 	Available *big.Int
 	// Allowance is nil unless the chain has a surety. Any more than that waits until the operator renews the chain's cap.
 	Allowance *big.Int
@@ -217,7 +217,7 @@ func (a *withdrawalAttempt) run(ctx context.Context, w Withdrawal) (Withdrawal, 
 	}
 	if w.Amount.Cmp(known.Available) > 0 {
 		return w, &Error{Reason: ErrInsufficientFunds, Message: fmt.Sprintf(
-			"insufficient_funds: all accounts of %s together can withdraw only %s wei", w.Chain, known.Available)}
+			"insufficient_funds: this account can withdraw only %s wei from %s, whatever its balance", known.Available, w.Chain)}
 	}
 	f := a.send(ctx, &w)
 	if errors.Is(f.err, ErrOutcomeUnknown) {

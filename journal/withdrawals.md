@@ -46,11 +46,24 @@ These were weighed by reasoning, and only the last was built.
 | The book refuses credits beyond what legs have debited. | It shields only idle balances, and each import takes the chain's table on trust anyway. |
 | Members execute each block. | Only that is whole, but settlement would run every chain's contracts. |
 | Payouts to a chain raise its cap. | The team could then take each user's payout. |
-| An address withdraws what was paid out to it, uncapped. | It would spare most honest users the operator. But it needs a sum for each address and chain, for good, in the cashbook and through recoveries. It is the next step. |
+| An address withdraws what was paid out to it, uncapped. | It would spare most honest users the operator. But it needs a sum for each address and chain, for good, in the cashbook and through recoveries. It is now built [as a bound](#a-sum-for-each-address), for chains with their own ether. |
 | A pause stops waiting withdrawals. | A pause is in the sequencers' log, and not in the record. A cap of 0 does the same. |
 | **A cap for all time, which one operator transaction sets anew.** | Honest users need the operator once a surety's worth has left, unless it sets a larger cap ahead. |
 
 The transaction replaces what is left, and does not add to it, so it can also lower the cap. A recovery keeps the count, also of withdrawals that it undoes.
+
+## A sum for each address
+
+On a chain with its own ether, any account could withdraw the whole supply (bug 5000). Ether there is fungible, so only the address of a payout can hold the right.
+
+| option | why not |
+| --- | --- |
+| A table of sums, which each payout and withdrawal changes. | A recovery would have to undo each change in a second place, and the cashbook would need a new kind of row. |
+| The excess waits, as one beyond the supply does. | Free ether would fill the 1,024 places, and the operator could refund nothing. |
+| No refund beyond the sum. | Whoever was paid by a transfer, and withdrew from a plain wallet, would have no remedy. So the rule allows it, and the command needs a flag. |
+| **The sum is worked out from the lists of payouts, deposits and withdrawals.** | Chosen. A recovery already mends those. Only refunds and forgotten withdrawals need a new list. |
+
+The cap still holds there, although a team can no longer take anybody's payout to the ledger.
 
 ## In a recovery
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,15 +55,47 @@ type refundCmd struct {
 	Ether etherAmount    `arg:"" help:"The amount of ether, such as 2.5."`
 	From  string         `required:"" placeholder:"CHAIN" help:"The EVM chain whose deposit vault has the ether."`
 	To    checkedAddress `required:"" placeholder:"ADDRESS" help:"The owner, who needs its key to pay the ether out."`
+
+	FromOthersPayouts bool `help:"On a chain with its own ether, refund more than is left of the payouts to the owner. Others can then withdraw that much less."`
 }
 
 func (c *refundCmd) Run(ctx context.Context) error {
-	network, err := c.load()
+	s, err := c.connect()
 	if err != nil {
 		return err
 	}
-	chain := &record.ChainTerms{Name: spelling(c.From, network.ChainNames())}
+	chain := &record.ChainTerms{Name: spelling(c.From, s.ChainNames())}
+	if err := c.checkIsOwners(ctx, s, chain.Name); err != nil {
+		return err
+	}
 	return c.send(ctx, &record.OperatorTx{Kind: record.Refund, Amount: c.Ether.wei, Signer: common.Address(c.To), Chain: chain})
+}
+
+// checkIsOwners fails if the refund would come out of what payouts have brought to other addresses. A repeat whose nonce is
+// used can move nothing.
+func (c *refundCmd) checkIsOwners(ctx context.Context, s *settlementClient, chain string) error {
+	if c.FromOthersPayouts {
+		return nil
+	}
+	var now collateral
+	var chains []struct {
+		Name             string
+		ChainID          hexutil.Uint64
+		RedeemsByAddress bool
+	}
+	err := cmp.Or(s.call(ctx, &now, "keelhaul_collateral"), s.call(ctx, &chains, "keelhaul_getTransit"))
+	for _, listed := range chains {
+		if err != nil || listed.Name != chain || !listed.RedeemsByAddress || c.Nonce != nil && *c.Nonce < uint64(now.OperatorNonce) {
+			continue
+		}
+		var owner struct{ Redeemable hexutil.Big }
+		err = s.call(ctx, &owner, "keelhaul_getWithdrawals", listed.ChainID, common.Address(c.To))
+		if left := owner.Redeemable.ToInt(); err == nil && c.Ether.wei.CmpBig(left) > 0 {
+			return fmt.Errorf("%s has its own ether, and only %s ether are left of the payouts to that owner; any more comes out of "+
+				"what others can withdraw, and needs --from-others-payouts", chain, inEther(left))
+		}
+	}
+	return err
 }
 
 type allowWithdrawalsCmd struct {

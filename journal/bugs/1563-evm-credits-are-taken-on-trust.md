@@ -5,7 +5,7 @@
 - **Kind:** attack
 - **In short:** Whoever runs a chain can withdraw its users' ether, up to its cap if it has one.
 - **Known issue:** An EVM chain's credits, and any chain's fees, are taken on trust. So whoever runs a chain can withdraw its users' ether: at most
-  its surety in all, and what the operator allows beyond it. The surety does not repay that. A chain that the operator has called its own has no cap. On a chain that has brought its own ether, any account can do so.
+  its surety in all, and what the operator allows beyond it. The surety does not repay that. A chain that the operator has called its own has no cap.
 - **How it showed:** A false credit gets promises for legs that cannot pay. Slow contracts can also close the chain to
   others.
 - **Cause:** Only the chain runs contracts.
@@ -32,8 +32,7 @@
   So a team that knows the rule loses nothing by it. With the lock, honest withdrawals of 300 wei also left no cover on sale, so anybody could close a chain for a fee.
   And the operator, who states the balances, could name itself for an honest team's surety. To halve both the cap and the cover would end the third row, and was not
   tried. It would still leave the victims unknown: a team can take the ether out of their balances in the state from which a removal reads them.
-  On a chain that has brought its own ether, no forgery is needed: any account can withdraw what payouts have brought, within the same cap. The cure is the
-  sum for each address that [the journal](../withdrawals.md#the-cap) describes, which was not tried.
+  On a chain that has brought its own ether, no forgery was needed. That is [bug 5000](5000-own-ether-withdraws-others-payouts.md), and fixed.
 - **Cost:** A script that adds the operator's own chain on a new host needs the flag.
 - **Test:** `TestAChainWithoutASuretyJoinsOnlyOnAHostOfTheOperators`. `TestAnEVMBlockWithoutTransactionsCreditsNobody` is expected to fail. `TestAChainGivesUpNoMoreThanItsSuretyWithoutTheOperator`
   and `TestTheOperatorsCapReplacesWhatIsLeft` check the cap.

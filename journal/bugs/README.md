@@ -1389,5 +1389,6 @@ The command removes the last four from a bug that is no longer open.
 | 4990 | [The test of a joined chain hangs if its engine reports damage late](4990-a-late-report-of-damage-hangs-a-test.md) | fixed |
 | 5150 | [Connections that a node had forgotten failed calls long after its restart](5150-forgotten-connections-fail-later-calls.md) | fixed |
 | 5151 | [The simulation's judge took a paid claim for a paid split](5151-the-judge-took-a-paid-claim-for-a-split.md) | fixed |
+| 5000 | [A joined chain's own ether withdraws what payouts have brought to others](5000-own-ether-withdraws-others-payouts.md) | fixed |
 
 <!-- end of generated -->

@@ -60,7 +60,7 @@ export type Withdrawal = {
 
 /** One account on one chain. Amounts are in wei. */
 export type Withdrawals = {
-  /** The most that all accounts together can take off the chain. */
+  /** The most that the account can take off the chain. Unless that has its own ether, all accounts share this amount. */
   available: bigint
   /** Is absent unless the chain has a surety. Any more than that waits until the operator renews the chain's cap. */
   allowance?: bigint
@@ -145,7 +145,7 @@ export class Withdrawer {
     if (call.isInDoubt && (await gateways.nonce(chain, signer.address)) > call.nonce) return awaitFinalBlock()
     call.isInDoubt = performance.now() - (call.inheritedMs ?? -Infinity) < finalBlockTimeoutMs // Another client's copy may be on its way.
     if (amount > available)
-      throw new KeelhaulError('insufficient_funds', `insufficient_funds: all accounts of ${chain} together can withdraw only ${available} wei`)
+      throw new KeelhaulError('insufficient_funds', `insufficient_funds: this account can withdraw only ${available} wei from ${chain}, whatever its balance`)
     // A repeat may sign the very transaction whose promise has broken.
     const options = isRepeat ? { salt: toHex(randomBelow(1n << 64n), { size: 32 }) } : {}
     const own = { nonces: [{ nonce: Number(call.nonce), tag: call.tag ?? 0n }], calledMs: performance.now() }

@@ -117,6 +117,9 @@ func (q *Service) getTransit(ctx context.Context, p jsonrpc.Params) (any, error)
 			if c.IsCapped() {
 				chains[i]["allowance"], chains[i]["atCap"] = wei(c.Allowance()), describeAtCap(c)
 			}
+			if c.RedeemsByAddress() {
+				chains[i]["redeemsByAddress"] = true
+			}
 		}
 		return chains, nil
 	})

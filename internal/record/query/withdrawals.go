@@ -48,11 +48,14 @@ func (q *Service) getWithdrawals(ctx context.Context, p jsonrpc.Params) (any, er
 			}
 		}
 		result := object{
-			"available": wei(s.Transit.Withdrawable(s.Rules(), chain)), "withdrawals": listed, "prunedUpTo": quantity(ws.ForgottenUpTo),
+			"available": wei(s.Transit.Withdrawable(s.Rules(), chain, address)), "withdrawals": listed, "prunedUpTo": quantity(ws.ForgottenUpTo),
 			"finalBlock": quantity(s.Chains[chain].Final.Header.Number), "settlementBlock": quantity(s.Height),
 		}
 		if c.IsCapped() {
 			result["allowance"] = wei(c.Allowance())
+		}
+		if c.RedeemsByAddress() {
+			result["redeemable"] = wei(c.Redeemable(address))
 		}
 		return result, nil
 	})

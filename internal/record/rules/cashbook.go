@@ -43,6 +43,7 @@ const (
 	stagedKey            = "s"
 	firstWithdrawalsKey  = "w"
 	secondWithdrawalsKey = "x"
+	adjustmentsKey       = "j"
 )
 
 // itemsPerRow is how many items of a list share a row.
@@ -74,7 +75,7 @@ func (s *State) bookHead() *bookHead {
 	}
 	for _, c := range s.Transit.Chains {
 		chain, book := *c, *c.Book
-		chain.Book, book.Log, book.Staged = &book, nil, nil
+		chain.Book, book.Log, book.Staged, book.Adjustments = &book, nil, nil, nil
 		book.Withdrawals.Logs = [2][]transit.Withdrawal{}
 		h.Chains = append(h.Chains, &chain)
 	}
@@ -133,6 +134,7 @@ func (s *State) bookLists() []bookList {
 		lists = append(lists, listOf(logKey, chain, &c.Book.Log), listOf(stagedKey, chain, &c.Book.Staged))
 		logs := &c.Book.Withdrawals.Logs
 		lists = append(lists, listOf(firstWithdrawalsKey, chain, &logs[0]), listOf(secondWithdrawalsKey, chain, &logs[1]))
+		lists = append(lists, listOf(adjustmentsKey, chain, &c.Book.Adjustments))
 	}
 	return lists
 }
@@ -143,6 +145,9 @@ func (s *State) openCashbook() {
 		return
 	}
 	s.Transit.OpenBooks()
+	if s.Release() >= genesis.Release7 {
+		s.Transit.RedeemByAddress(s.genesis)
+	}
 	if s.PaidFrom == 0 {
 		s.startPaidList()
 		s.Transit.WriteOffPrepaid() // No disk says which penalty such an advance stands for, so the operator bears it.

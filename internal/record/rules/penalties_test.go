@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -120,11 +121,13 @@ func TestAfterAnOverrideASuretyIsNotOnSaleAgainForTheOldLogsPromises(t *testing.
 
 // Guarantees: G51.
 func TestAJoinedChainsStrayEtherHoldsUpNoWithdrawal(t *testing.T) {
-	g := joinedGame(t, genesis.Release7)
-	c := g.Transit.Chains[ferrow]
-	c.PaidIn, c.Stray = uint256.Int{5}, uint256.Int{100}
-	if available := g.Transit.Withdrawable(g.Rules(), ferrow); available.Uint64() != 5 {
-		t.Errorf("%s of the 5 wei that were paid out can be withdrawn", &available)
+	for _, release := range []genesis.Release{genesis.Release6, genesis.Release7} {
+		g := joinedGame(t, release)
+		c := g.Transit.Chains[ferrow]
+		c.PaidIn, c.Stray, c.Book.Log = uint256.Int{5}, uint256.Int{100}, []transit.LoggedPayout{{To: rulestest.Bob, Amount: uint256.Int{5}}}
+		if available := g.Transit.Withdrawable(g.Rules(), ferrow, rulestest.Bob); available.Uint64() != 5 {
+			t.Errorf("under release %d, %s of the 5 wei that were paid out can be withdrawn", release, &available)
+		}
 	}
 }
 

@@ -35,6 +35,11 @@ type Book struct {
 	Shortfall uint256.Int
 	// Withdrawals are those of the chain's users.
 	Withdrawals Withdrawals
+	// RedeemsByAddress is set from release 7 on, if the chain has brought its own ether. Only then has it Adjustments.
+	RedeemsByAddress bool         `rlp:"optional"`
+	Adjustments      []Adjustment `rlp:"optional"`
+
+	lasting lastingSums
 }
 
 // A LoggedPayout is all that it takes to credit a payout again, if its block is undone.

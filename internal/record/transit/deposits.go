@@ -72,6 +72,10 @@ func (t *Transit) CheckDeposit(g *genesis.Genesis, release genesis.Release, raw 
 	if amount.Gt(&supply) {
 		return 0, d, fmt.Errorf("all accounts of %s together can deposit only %s wei", g.Chains[chain].Name, supply.Dec())
 	}
+	if own := t.Chains[chain].Redeemable(tx.From); amount.Gt(&own) {
+		return 0, d, fmt.Errorf("%s has its own ether, so %s can deposit only the %s wei that are left of the payouts to it",
+			g.Chains[chain].Name, tx.From, own.Dec())
+	}
 	return chain, Deposit{TxHash: tx.Hash, From: tx.From, Nonce: tx.Nonce, Amount: tx.Value}, nil
 }
 
@@ -98,7 +102,7 @@ func (t *Transit) Supply(g *genesis.Genesis, chain int) uint256.Int {
 }
 
 // Land returns the awaited deposits whose transfers are among the hashes of a chain's final block. Each amount is cut
-// down to the chain's supply.
+// down to the chain's supply, and to what its payer can redeem.
 func (t *Transit) Land(g *genesis.Genesis, chain int, block promise.BlockNumber, hashes []byte) (landed []Deposit) {
 	c := t.Chains[chain]
 	for hash := range slices.Chunk(hashes, common.HashLength) {
@@ -110,15 +114,14 @@ func (t *Transit) Land(g *genesis.Genesis, chain int, block promise.BlockNumber,
 			continue
 		}
 		d := c.Awaited[i]
-		d.Amount = least(d.Amount, t.Supply(g, chain))
+		d.Amount = least(d.Amount, least(t.Supply(g, chain), c.Redeemable(d.From)))
 		if c.Book != nil { // The payer's balance may be staged already, with this amount in it.
 			d.Amount, d.Block = least(d.Amount, t.Unreturned(g, chain)), block
 		}
 		c.Deposited.Add(&c.Deposited, &d.Amount)
 		c.endAwaitedUpTo(&d)
-		landed = append(landed, d)
+		landed, c.Landed = append(landed, d), append(c.Landed, d)
 	}
-	c.Landed = append(c.Landed, landed...)
 	return landed
 }
 

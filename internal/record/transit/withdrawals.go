@@ -17,6 +17,7 @@ import (
 // A user takes ether off a chain by a transfer to the deposit vault, which needs no announcement. A chain could invent one, so
 // three bounds hold. The sequencers must have promised it. It comes out of the chain's supply, and so never out of the ledger or
 // another chain. And a chain with a surety, whose credits are taken on trust, has a cap that only the operator renews.
+// redeemable.go has a fourth, for a chain that has brought its own ether.
 
 const (
 	// maxWaiting is how many withdrawals of one chain can wait.
@@ -88,9 +89,18 @@ func (ws *Withdrawals) Add(w Withdrawal) {
 	ws.Waiting = append(ws.Waiting, w)
 }
 
-// Withdrawable returns the most that a chain's withdrawals can bring to the ledger, be that now or under a later cap.
-func (t *Transit) Withdrawable(g *genesis.Genesis, chain int) uint256.Int {
+// Withdrawable returns the most that an address's further withdrawals can bring to the ledger, be that now or under a later cap.
+func (t *Transit) Withdrawable(g *genesis.Genesis, chain int, address common.Address) uint256.Int {
 	c := t.Chains[chain]
+	if c.RedeemsByAddress() { // What others have waiting comes out of their own sums.
+		available := least(t.Unreturned(g, chain), c.Redeemable(address))
+		for _, w := range c.Book.Withdrawals.Waiting {
+			if w.From == address {
+				available = excess(available, w.Rest())
+			}
+		}
+		return available
+	}
 	available := excess(t.Unreturned(g, chain), c.Book.Withdrawals.WaitingSum())
 	if g.Chains[chain].HasBroughtState() { // Its stray ether may be its own, which was never in the supply.
 		return available
@@ -149,10 +159,18 @@ func (t *Transit) PayWithdrawals(g *genesis.Genesis, l *ledger.Ledger) {
 			}
 		}
 		slices.SortStableFunc(promised, func(a, b *Withdrawal) int { return new(a.Rest()).Cmp(new(b.Rest())) })
+		if c.RedeemsByAddress() {
+			c.Book.updateLastingSums()
+		}
+		redeemable := c.sumsOfWaiting()
 		for _, w := range promised {
 			part := least(w.Rest(), least(t.Unreturned(g, chain), c.Allowance()))
 			if part.IsZero() {
 				break
+			}
+			if redeemable != nil {
+				part = least(part, redeemable.rest(w.From))
+				redeemable.add(w.From, uint256.Int{}, part)
 			}
 			w.Credited.Add(&w.Credited, &part)
 			c.Deposited.Add(&c.Deposited, &part)
@@ -178,15 +196,17 @@ func (c *Chain) endWaits(height uint64, isLeaving bool) {
 	if len(ws.Logs[ws.Current]) >= withdrawalsPerLog { // A block either empties a list of the cashbook, or adds to it.
 		if other := &ws.Logs[1-ws.Current]; len(*other) > 0 {
 			last := slices.MaxFunc(*other, func(a, b Withdrawal) int { return cmp.Compare(a.Block, b.Block) })
+			c.keepTaken(*other)
 			ws.ForgottenUpTo, *other = max(ws.ForgottenUpTo, last.Block), nil
 		} else {
 			ws.Current = 1 - ws.Current
 		}
 	}
-	kept := 0
+	kept, redeemable := 0, c.sumsOfWaiting()
 	ws.Waiting = slices.DeleteFunc(ws.Waiting, func(w Withdrawal) bool {
 		lacksPromise := w.PromiseBy != 0 && height >= w.PromiseBy
-		if w.Credited != w.Amount && !lacksPromise && !isLeaving && kept < maxWaiting {
+		isBeyondItsSum := w.PromiseBy == 0 && redeemable.rest(w.From) == uint256.Int{}
+		if w.Credited != w.Amount && !lacksPromise && !isBeyondItsSum && !isLeaving && kept < maxWaiting {
 			kept++
 			return false
 		}
