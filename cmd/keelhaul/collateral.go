@@ -133,7 +133,7 @@ func (c *addSignerCmd) Validate() error {
 type retireSignerCmd struct {
 	operatorTxFlags
 	Address checkedAddress `arg:"" help:"The key's address."`
-	Stolen  bool           `help:"Take the key off the list at once, also if it is retired already. It then binds only for the deadlines that clients can have accepted."`
+	Stolen  bool           `help:"Take the key off the list at once, also if it is retired already. It then binds only for the deadlines that clients can have accepted. A predecessor's key is put under the successor's fund."`
 }
 
 func (c *retireSignerCmd) Run(ctx context.Context) error {
@@ -141,14 +141,15 @@ func (c *retireSignerCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if address := common.Address(c.Address); c.Nonce == nil && s.isSpareSigner(ctx, address) {
+	address := common.Address(c.Address)
+	if isOld := c.Stolen && s.Genesis.WasOldSigner(address); c.Nonce == nil && !isOld && s.isSpareSigner(ctx, address) {
 		if err := s.Note(discarding(address)); err != nil {
 			return err
 		}
 		fmt.Printf("%s is not registered. It is noted as given up, so a successor will treat it as retired.\n", address)
 		return nil
 	}
-	tx := &record.OperatorTx{Kind: record.RetireSigner, Signer: common.Address(c.Address)}
+	tx := &record.OperatorTx{Kind: record.RetireSigner, Signer: address}
 	if c.Stolen {
 		tx.Amount.SetUint64(record.StolenSigner)
 	}
@@ -224,6 +225,10 @@ func (f *operatorTxFlags) send(ctx context.Context, tx *record.OperatorTx) error
 			fmt.Printf("From release 5 on, it also waits for block %d, until which old receipts can be claimed.\n", succession.ClaimsUntil)
 		}
 	case record.RetireSigner:
+		if s.Genesis.WasOldSigner(tx.Signer) {
+			fmt.Println("From now on, the claims of this key's receipts share the fund for old receipts, and end when that is spent.")
+			break
+		}
 		if !tx.Amount.IsZero() {
 			fmt.Println("The key is listed no more. What it has signed, or signs with a near deadline, can still be claimed in time.")
 			break

@@ -18,6 +18,12 @@ func (p *Plan) oldSigners() ([]genesis.OldSigner, error) {
 	return p.record.state.OldSigners(slices.Compact(drawn)...), err
 }
 
+// hasLostRetirement reports whether the operator has noted an order to retire a key, and the record lacks that order.
+func (p *Plan) hasLostRetirement(key common.Address) bool {
+	retires := func(tx *record.OperatorTx) bool { return tx.Kind == record.RetireSigner && tx.Signer == key }
+	return slices.Contains(p.record.notes.Retired, key) && !slices.ContainsFunc(p.record.state.KeyChanges(), retires)
+}
+
 // setFund decides whose claimed receipts a successor pays without limit. A thief's receipts look like honest ones, so those of
 // a key that was or may have been retired, or was stolen, share a fund, and cannot use up what the other keys' holders are owed.
 func (p *Plan) setFund(inheritance *record.Inheritance, signers []genesis.OldSigner) error {
@@ -38,6 +44,9 @@ func (p *Plan) setFund(inheritance *record.Inheritance, signers []genesis.OldSig
 	for retired := range p.record.state.RetiredSigners {
 		suspects = append(suspects, retired)
 	}
+	for i := range inheritance.Estates { // The order that has called an earlier predecessor's key stolen may be lost.
+		inheritance.Estates[i].Trusted = slices.DeleteFunc(slices.Clone(inheritance.Estates[i].Trusted), p.hasLostRetirement)
+	}
 	estate := &inheritance.Estates[len(inheritance.Estates)-1]
 	estate.Fund.Add(&inheritance.Ledger.Escrow, &inheritance.Ledger.Bond)
 	if p.choices.Fund != nil {
@@ -47,7 +56,7 @@ func (p *Plan) setFund(inheritance *record.Inheritance, signers []genesis.OldSig
 	if !limitsAll {
 		estate.Trusted = slices.DeleteFunc(inUse, func(key common.Address) bool { return slices.Contains(suspects, key) })
 	}
-	// A key is often replaced because it was stolen, and no later order could limit it.
+	// A key is often replaced because it was stolen, and a later order limits it only to the fund.
 	for _, key := range replaced {
 		if p.choices.Fund == nil && slices.Contains(estate.Trusted, key) {
 			p.trustsReplacedKey = true

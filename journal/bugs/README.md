@@ -1387,8 +1387,8 @@ The command removes the last four from a bug that is no longer open.
 | 4927 | [Long queries of the record run on after their client has left](4927-queries-outlive-their-clients.md) | fixed |
 | 4928 | [Each page of a settlement block decodes the whole block](4928-each-page-decodes-a-whole-block.md) | fixed |
 | 4990 | [The test of a joined chain hangs if its engine reports damage late](4990-a-late-report-of-damage-hangs-a-test.md) | fixed |
+| 5000 | [A joined chain's own ether withdraws what payouts have brought to others](5000-own-ether-withdraws-others-payouts.md) | fixed |
 | 5150 | [Connections that a node had forgotten failed calls long after its restart](5150-forgotten-connections-fail-later-calls.md) | fixed |
 | 5151 | [The simulation's judge took a paid claim for a paid split](5151-the-judge-took-a-paid-claim-for-a-split.md) | fixed |
-| 5000 | [A joined chain's own ether withdraws what payouts have brought to others](5000-own-ether-withdraws-others-payouts.md) | fixed |
 
 <!-- end of generated -->

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -116,4 +117,11 @@ func (s *Succession) validate(chains []Chain) error {
 		}
 	}
 	return nil
+}
+
+// WasOldSigner reports whether a key was a signer of one of the network's predecessors.
+func (g *Genesis) WasOldSigner(address common.Address) bool {
+	return g.Succession != nil && slices.ContainsFunc(g.Succession.Predecessors, func(p Predecessor) bool {
+		return slices.ContainsFunc(p.Signers, func(signer OldSigner) bool { return signer.Address == address })
+	})
 }

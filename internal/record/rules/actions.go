@@ -217,6 +217,7 @@ func (s *State) checkOperatorTx(tx *record.OperatorTx) (done bool, err error) {
 		err = refusal.Malformed.Because("%s is or was a signer; make a new key", tx.Signer)
 	case tx.Kind == record.AddSigner && s.Release() >= genesis.Release6 && s.genesis.EverOperated(tx.Signer):
 		err = refusal.Malformed.Because("%s is or was the operator; make a new key", tx.Signer)
+	case tx.Kind == record.RetireSigner && s.namesStolenOldSigner(tx):
 	case tx.Kind == record.RetireSigner && !isActiveSigner && (i < 0 || !s.namesStolenSigner(tx)):
 		err = refusal.Malformed.Because("%s is not an active signer", tx.Signer)
 	}
@@ -264,7 +265,7 @@ func (a *blockApplier) applyAction(encoded []byte) {
 		return
 	case action.Claim != nil:
 		if by, shownMissed, done, err := a.checkAnyClaim(action); !done && err == nil {
-			a.claim(by, action.Claim).shownMissed = shownMissed
+			a.claim(by, action.Claim, shownMissed)
 		}
 		return
 	}
@@ -284,20 +285,19 @@ func (a *blockApplier) applyAction(encoded []byte) {
 
 // claim opens a promise whose claim has been checked. A predecessor's promise is judged in the same block, and if it is
 // broken, it is charged to that predecessor's fund at once, so that the block's other claims see what is left.
-func (a *blockApplier) claim(by issuer, r *promise.Receipt) *trackedPromise {
+func (a *blockApplier) claim(by issuer, r *promise.Receipt, shownMissed uint16) {
 	if by != thisNetwork {
 		a.presumePaid(by, &r.Promise)
 	}
 	t := a.track(&r.Promise, false)
 	a.countSkipCost(t)
-	t.Issuer, t.IsUnstated = by, !a.blamesChainsForAll()
-	if by == thisNetwork || a.isTrusted(by, r) {
-		return t
+	t.Issuer, t.IsUnstated, t.shownMissed = by, !a.blamesChainsForAll(), shownMissed
+	if by == thisNetwork || a.isUnlimited(by, r) {
+		return
 	}
-	if missed, _ := a.missedInEstate(by, &r.Promise); missed != 0 {
+	if missed, _ := a.missedInEstate(by, &r.Promise); missed|shownMissed != 0 {
 		a.Funds[by-1].Sub(&a.Funds[by-1], &t.Verdict.Penalty)
 	}
-	return t
 }
 
 // applyConflict claims both receipts of a conflict, so that their holders are paid first, and adds a pending slash.
@@ -308,7 +308,7 @@ func (a *blockApplier) applyConflict(by issuer, conflict *record.Conflict) {
 	}
 	for i, r := range []*promise.Receipt{&conflict.A, &conflict.B} {
 		if done, err := a.checkClaim(by, r); !done && err == nil {
-			a.claim(by, r)
+			a.claim(by, r, 0)
 		}
 		s.Promises[i] = conflictingPromise{r.Promise.Deadline, r.Promise.Legs}
 	}

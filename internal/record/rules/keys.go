@@ -103,6 +103,11 @@ func (s *State) namesStolenSigner(tx *record.OperatorTx) bool {
 	return s.Release() >= genesis.Release6 && tx.Amount.CmpUint64(record.StolenSigner) == 0
 }
 
+// namesStolenOldSigner reports whether a RetireSigner puts a predecessor's key under that predecessor's fund.
+func (s *State) namesStolenOldSigner(tx *record.OperatorTx) bool {
+	return s.wasOldSigner(tx.Signer) && s.namesStolenSigner(tx) && s.Release() >= genesis.Release7
+}
+
 // retireSigner gives effect to a checked RetireSigner. A stolen key leaves the list at once. It still binds for each deadline that a
 // client accepts with a list from before this block, since the operator could otherwise escape its own receipts.
 func (a *blockApplier) retireSigner(tx *record.OperatorTx) {
@@ -110,6 +115,7 @@ func (a *blockApplier) retireSigner(tx *record.OperatorTx) {
 	if a.namesStolenSigner(tx) {
 		listedUntil = a.Height
 	}
-	s := &a.Signers[a.signerIndex(tx.Signer)]
-	s.LastDeadline = min(s.LastDeadline, listedUntil+retiredKeyLead(a.genesis))
+	if i := a.signerIndex(tx.Signer); i >= 0 { // Otherwise the key is a predecessor's, and isUnlimited reads the order itself.
+		a.Signers[i].LastDeadline = min(a.Signers[i].LastDeadline, listedUntil+retiredKeyLead(a.genesis))
+	}
 }

@@ -107,7 +107,8 @@ func (e *evidence) checkLateClaim(a *record.Action) (missed uint16, err error) {
 // inheritance, prove to have been missed there. As for any closed window, its key must be trusted.
 func (e *evidence) shownMissedInEstate(by issuer, a *record.Action) (missed uint16) {
 	p, estate := &a.Claim.Promise, &e.estates[by-1]
-	if estate.Tree == nil || p.Deadline < estate.Tree.First || e.now > e.genesis.Succession.ClaimsUntil || !e.isTrusted(by, a.Claim) {
+	isInReach := estate.Tree != nil && p.Deadline >= estate.Tree.First && e.now <= e.genesis.Succession.ClaimsUntil
+	if !isInReach || !e.isTrusted(by, a.Claim) || e.exceedsFund(by, a.Claim) {
 		return 0
 	}
 	for i := range p.Legs {

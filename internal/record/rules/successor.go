@@ -132,15 +132,31 @@ func (s *State) oldIssuerOf(r *promise.Receipt) issuer {
 
 // wasOldSigner reports whether a key was a signer of a predecessor, whose lost blocks may have retired it.
 func (s *State) wasOldSigner(address common.Address) bool {
-	return slices.ContainsFunc(s.predecessors(), func(p genesis.Predecessor) bool {
-		return slices.ContainsFunc(p.Signers, func(signer genesis.OldSigner) bool { return signer.Address == address })
-	})
+	return s.genesis.WasOldSigner(address)
 }
 
-// isTrusted reports whether a predecessor's receipt is signed by a key whose claims its fund does not limit.
+// isTrusted reports whether a predecessor's receipt is signed by a key that was in use at its end, and was not known to be stolen.
 func (s *State) isTrusted(by issuer, r *promise.Receipt) bool {
 	trusted := s.estates[by-1].Trusted
 	return len(trusted) > 0 && r.Verify(s.domainOf(by), trusted) == nil
+}
+
+// isUnlimited reports whether the fund does not limit the claim of a predecessor's receipt. That needs a trusted key, which the
+// operator has not called stolen since. Such an order closes no window, so within the fund it costs the key's honest holders nothing.
+func (s *State) isUnlimited(by issuer, r *promise.Receipt) bool {
+	keys := s.estates[by-1].Trusted
+	for i := range s.OperatorTxs {
+		if tx := &s.OperatorTxs[i]; tx.Kind == record.RetireSigner && s.namesStolenOldSigner(tx) {
+			keys = slices.DeleteFunc(slices.Clone(keys), func(key common.Address) bool { return key == tx.Signer })
+		}
+	}
+	return len(keys) > 0 && r.Verify(s.domainOf(by), keys) == nil
+}
+
+// exceedsFund reports whether a predecessor's fund limits a receipt, and cannot pay it.
+func (s *State) exceedsFund(by issuer, r *promise.Receipt) bool {
+	isSpent := new(cappedPenalty(&r.Promise)).Gt(&s.Funds[by-1]) || len(s.OldPayments) >= maxOldPayments
+	return isSpent && !s.isUnlimited(by, r)
 }
 
 // checkOldClaim is check for the claim of a predecessor's valid receipt.
@@ -157,11 +173,10 @@ func (e *evidence) checkOldClaim(by issuer, r *promise.Receipt) (done bool, err 
 		return false, err
 	}
 	missed, isKnown := e.missedInEstate(by, p)
-	isFundSpent := new(cappedPenalty(p)).Gt(&e.Funds[by-1]) || len(e.OldPayments) >= maxOldPayments
 	switch {
 	case missed == 0 && !isKnown:
 		return false, refusal.Pruned.Because("a block of promise %d was on no disk that this network inherited", p.Sequence)
-	case missed != 0 && isFundSpent && !isTrusted:
+	case missed != 0 && e.exceedsFund(by, r):
 		return false, refusal.ClaimExpired.Because("the fund for the receipts of this predecessor is spent")
 	}
 	return false, nil
