@@ -78,7 +78,7 @@ type replaceCmd struct {
 	PeerPort uint16 `placeholder:"P" help:"The node's port for other nodes (default: as before)."`
 }
 
-func (c *replaceCmd) Run(parent *adminCmd) error {
+func (c *replaceCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if notAHost(c.Host) {
 		return errors.New("give --host as a name or an IP address without a port")
 	}
@@ -86,10 +86,11 @@ func (c *replaceCmd) Run(parent *adminCmd) error {
 	if err != nil {
 		return err
 	}
-	network, err := config.Load(parent.configDir())
+	network, err := loadNetwork(parent.configDir())
 	if err != nil {
 		return err
 	}
+	errOfChain := learnChainOf(ctx, network, node)
 	fmt.Printf("Make sure that the old %s is stopped for good: two processes must never share a name.\n", c.Name)
 	fmt.Printf("Copy the new %s to every host. Running nodes pick it up within a second.\n", config.TopologyFile)
 	if node.Role == config.ChainRole {
@@ -103,9 +104,9 @@ func (c *replaceCmd) Run(parent *adminCmd) error {
 		fmt.Printf("If %s has a generated certificate, its clients and the other gateways need the new %s.\n", c.Name,
 			config.TrustFile)
 	}
-	printInstructions([]config.Node{node})
+	err = printInstructions(network.Dir, []config.Node{node})
 	printEngineInstructions(network.Current(), network.Nodes, []config.Node{node})
-	return nil
+	return errors.Join(err, errOfChain)
 }
 
 type overrideCmd struct {

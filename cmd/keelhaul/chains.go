@@ -155,9 +155,9 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if parent.Dir == "" {
 		fmt.Printf("Added %s. Copy the new %s to every host: the chain gets promises once the others can find its node.\n",
 			c.Name, config.TopologyFile)
-		printInstructions([]config.Node{added})
+		err := printInstructions(s.Network.Dir, []config.Node{added})
 		printEngineInstructions(s.Current(), s.Nodes, []config.Node{added})
-		return nil
+		return err
 	}
 	if !devnet.HasStarted(parent.Dir, c.Name) {
 		if _, err := devnet.StartNodeAt(ctx, parent.Dir, c.Name); err != nil {

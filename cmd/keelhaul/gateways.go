@@ -42,8 +42,7 @@ func (c *addGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
 	fmt.Printf("Added %s, for %s. The sequencers accept it as soon as it runs.\n", added.Name, added.URL())
 	fmt.Printf("Copy the new %s to the other gateways too, so that their dashboards and clients learn of it.\n",
 		config.TopologyFile)
-	printInstructions([]config.Node{added})
-	return nil
+	return printInstructions(parent.Config, []config.Node{added})
 }
 
 // addLocally adds a gateway to the running local network in dir, which also starts the gateway.

@@ -106,9 +106,9 @@ func (c *initCmd) Run(context.Context) error {
 	if c.HTTPS {
 		fmt.Printf("Clients must trust %s, as with SSL_CERT_FILE, until keys/NAME.https.* come from a public authority.\n", config.TrustFile)
 	}
-	printInstructions(nodes)
+	err = printInstructions(c.Dir, nodes)
 	printEngineInstructions(g, nodes, nodes)
-	return nil
+	return err
 }
 
 func (c *initCmd) isForTests() bool { return c.Testing || c.Workload != "" }
@@ -223,7 +223,11 @@ func notAHost(host string) bool {
 const hostConfigDir, hostDataDir = "/etc/keelhaul", "/var/lib/keelhaul"
 
 // printInstructions prints, for each host of the given nodes, which files to copy there and which commands to run.
-func printInstructions(nodes []config.Node) {
+func printInstructions(configDir string, nodes []config.Node) error {
+	network, err := config.Load(configDir)
+	if err != nil {
+		return err
+	}
 	var hosts []string
 	nodesByHost := map[string][]config.Node{}
 	for _, node := range nodes {
@@ -234,20 +238,13 @@ func printInstructions(nodes []config.Node) {
 		}
 	}
 	for _, host := range hosts {
-		files := []string{config.GenesisFile, config.TopologyFile, "ca.crt"}
+		var names []string
 		for _, node := range nodesByHost[host] {
-			if node.Role == config.ChainRole { // A wildcard would match its standby's keys too.
-				files = append(files, "keys/"+node.Name+".crt", "keys/"+node.Name+".key")
-				if node.HTTPS {
-					files = append(files, "keys/"+node.Name+".https.*")
-				}
-			} else {
-				files = append(files, "keys/"+node.Name+".*")
-			}
-			// A gateway needs the trust file because its dashboard calls the other gateways.
-			if node.HTTPS && !slices.Contains(files, config.TrustFile) {
-				files = append(files, config.TrustFile)
-			}
+			names = append(names, node.Name)
+		}
+		files, err := network.FilesOf(names)
+		if err != nil {
+			return err
 		}
 		fmt.Printf("\nCopy to %s on %s, keeping the keys directory:\n  %s\nThen run there:\n", hostConfigDir, host,
 			strings.Join(files, " "))
@@ -256,4 +253,5 @@ func printInstructions(nodes []config.Node) {
 				strings.Join(devnet.NodeArgs(node, hostConfigDir, filepath.Join(hostDataDir, node.Name)), " "))
 		}
 	}
+	return nil
 }

@@ -44,15 +44,10 @@ func (c *packCmd) Run(ctx context.Context) error {
 
 // enginesOf returns the geths that some nodes need.
 func enginesOf(ctx context.Context, network *config.Network, names []string) (engines []pack.Engine, err error) {
-	if err := network.LoadChains(); err != nil {
-		return nil, err
-	}
 	for _, name := range names {
 		node, _ := network.Node(name)
-		if isUnknown := func() bool { return network.Current().ChainOfNode(name) < 0 }; node.Role == config.ChainRole && isUnknown() {
-			if err := registry.Fetch(ctx, network); err != nil || isUnknown() {
-				return nil, errors.Join(fmt.Errorf("neither %s nor settlement says whether %s needs an engine", config.ChainsFile, name), err)
-			}
+		if err := learnChainOf(ctx, network, node); err != nil {
+			return nil, err
 		}
 		if devnet.HasEngine(network.Current(), node) {
 			engine := engineOnHost(&network.Topology, node)
@@ -63,4 +58,19 @@ func enginesOf(ctx context.Context, network *config.Network, names []string) (en
 		}
 	}
 	return engines, nil
+}
+
+// learnChainOf adds a node's chain, if it has one, to the network's current genesis.
+func learnChainOf(ctx context.Context, network *config.Network, node config.Node) error {
+	if node.Role != config.ChainRole {
+		return nil
+	}
+	isKnown := func() bool { return network.Current().ChainOfNode(node.Name) >= 0 }
+	if err := network.LoadChains(); err != nil || isKnown() {
+		return err
+	}
+	if err := registry.Fetch(ctx, network); err != nil || !isKnown() {
+		return errors.Join(fmt.Errorf("neither %s nor settlement says whether %s needs an engine", config.ChainsFile, node.Name), err)
+	}
+	return nil
 }

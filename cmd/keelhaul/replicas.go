@@ -65,8 +65,7 @@ func (c *addReplicaCmd) Run(ctx context.Context, parent *adminCmd, command *kong
 	if parent.Dir == "" && !group.IsRunning(ctx, node) {
 		fmt.Printf("%s has its entry and its keys, and no vote yet.\n", node.Name)
 		fmt.Printf("Ship the new %s and ca.crt to every host, start %s, and repeat this command.\n", config.TopologyFile, node.Name)
-		printInstructions([]config.Node{node})
-		return nil
+		return printInstructions(parent.configDir(), []config.Node{node})
 	}
 	list, err := join(ctx, parent, group, node)
 	if err != nil {

@@ -51,9 +51,9 @@ func (c *addStandbyCmd) Run(ctx context.Context, parent *adminCmd) error {
 	}
 	if parent.Dir == "" {
 		fmt.Printf("Added %s. Copy the new %s to every host, and to the standby's last.\n", added.Name, config.TopologyFile)
-		printInstructions([]config.Node{added})
+		err := printInstructions(network.Dir, []config.Node{added})
 		printEngineInstructions(network.Current(), network.Nodes, []config.Node{added})
-		return nil
+		return err
 	}
 	// A node that lacks the file does no harm, and keelhaul status names it.
 	_ = nodes.AwaitFile(ctx)

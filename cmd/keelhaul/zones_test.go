@@ -60,7 +60,7 @@ func TestNodesComeAndGoOnlySoThatAnyZoneMayBeLost(t *testing.T) {
 	remove := func(name string) func() error { return func() error { return config.RemoveNode(c.Dir, name) } }
 	move := func(name, host string) func() error {
 		return func() error {
-			return (&replaceCmd{Name: name, Host: host, HTTPPort: 9000, PeerPort: 9001}).Run(&adminCmd{Config: c.Dir})
+			return (&replaceCmd{Name: name, Host: host, HTTPPort: 9000, PeerPort: 9001}).Run(t.Context(), &adminCmd{Config: c.Dir})
 		}
 	}
 	for i, step := range []struct {

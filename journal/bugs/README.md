@@ -1390,5 +1390,7 @@ The command removes the last four from a bug that is no longer open.
 | 5000 | [A joined chain's own ether withdraws what payouts have brought to others](5000-own-ether-withdraws-others-payouts.md) | fixed |
 | 5150 | [Connections that a node had forgotten failed calls long after its restart](5150-forgotten-connections-fail-later-calls.md) | fixed |
 | 5151 | [The simulation's judge took a paid claim for a paid split](5151-the-judge-took-a-paid-claim-for-a-split.md) | fixed |
+| 5152 | [`admin replace` still forgot the engine of a chain that was added later](5152-replace-forgets-an-added-chains-engine.md) | fixed |
+| 5153 | [The files that a command said to copy were too few](5153-the-printed-files-were-too-few.md) | fixed |
 
 <!-- end of generated -->

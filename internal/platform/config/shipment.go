@@ -48,41 +48,51 @@ func (n *Network) ShipmentFor(host string) (*Shipment, error) {
 	if len(s.Nodes) == 0 {
 		return nil, fmt.Errorf("no node of %s is on %q; spell the host as it does", filepath.Join(n.Dir, TopologyFile), host)
 	}
-	isPublic := func(name string) bool { return inventory.Configuration.Find(name).IsPublic }
-	isOwnKey := func(name string) bool { return slices.Contains(s.Nodes, n.ownerOfKey(name)) }
-	if err := cmp.Or(s.add(n.Dir, "", isPublic, 0o644), s.add(n.Dir, keysDir, isOwnKey, 0o600)); err != nil {
+	names, err := n.FilesOf(s.Nodes)
+	if err != nil {
 		return nil, err
 	}
-	for _, node := range s.Nodes {
-		brought := filepath.Join(importsDir, genesis.ChainNameOfNode(node))
-		isWhole := func(name string) bool { return !strings.HasSuffix(name, disk.RecycledSuffix) }
-		if err := s.add(n.Dir, brought, isWhole, 0o644); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for _, name := range names {
+		file := ShippedFile{Mode: 0o644}
+		if filepath.Dir(name) == keysDir {
+			file.Mode = 0o600
+		}
+		if file.Content, err = os.ReadFile(filepath.Join(n.Dir, name)); err != nil {
 			return nil, err
 		}
-		for _, name := range []string{authorityFile, keyFile(node, "crt"), keyFile(node, "key")} {
-			if _, found := s.Files[name]; !found {
-				return nil, fmt.Errorf("%s has no %s; use the directory that keelhaul init wrote", n.Dir, name)
-			}
-		}
+		s.Files[name] = file
 	}
 	return s, nil
 }
 
-// add adds the wanted files of one subdirectory of root.
-func (s *Shipment) add(root, dir string, isWanted func(name string) bool, mode fs.FileMode) error {
-	entries, err := os.ReadDir(filepath.Join(root, dir))
-	for _, entry := range entries {
-		if !isWanted(entry.Name()) {
-			continue
+// FilesOf returns the paths in the configuration directory that some nodes need.
+func (n *Network) FilesOf(nodes []string) (names []string, err error) {
+	add := func(dir string, isWanted func(name string) bool) error {
+		entries, err := os.ReadDir(filepath.Join(n.Dir, dir))
+		for _, entry := range entries {
+			if name := filepath.Join(dir, entry.Name()); isWanted(entry.Name()) && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
 		}
-		name := filepath.Join(dir, entry.Name())
-		content, err := os.ReadFile(filepath.Join(root, name))
-		if err != nil {
-			return err
-		}
-		s.Files[name] = ShippedFile{content, mode}
+		return err
 	}
-	return err
+	isPublic := func(name string) bool { return inventory.Configuration.Find(name).IsPublic }
+	isOwnKey := func(name string) bool { return slices.Contains(nodes, n.ownerOfKey(name)) }
+	isWhole := func(name string) bool { return !strings.HasSuffix(name, disk.RecycledSuffix) }
+	if err := cmp.Or(add("", isPublic), add(keysDir, isOwnKey)); err != nil {
+		return nil, err
+	}
+	for _, node := range nodes {
+		if err := add(filepath.Join(importsDir, genesis.ChainNameOfNode(node)), isWhole); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, name := range []string{authorityFile, keyFile(node, "crt"), keyFile(node, "key")} {
+			if !slices.Contains(names, name) {
+				return nil, fmt.Errorf("%s has no %s; use the directory that keelhaul init wrote", n.Dir, name)
+			}
+		}
+	}
+	return names, nil
 }
 
 // keyKind matches what follows a node's name in the names of its files in the keys directory.
