@@ -325,7 +325,13 @@ func (b *Book) orEarlierPromise(r *protocol.Request, decision Decision) Decision
 		return decision
 	}
 	if r.Kind == protocol.KindPromise && decision.Refusal != refusal.None {
-		decision.Nonces = b.noncesOf(r)
+		nonces := b.noncesOf(r)
+		if decision.Refusal == refusal.ChainLagging && nonces == protocol.NoncesTaken && b.Rules >= Rules12 {
+			if taken := b.checkNoncesAreFree(r); taken.Refusal == refusal.NonceTooLow { // The chain's return would not help.
+				decision = taken
+			}
+		}
+		decision.Nonces = nonces
 	}
 	if decision.Refusal == refusal.NonceTooLow && decision.Nonces == protocol.NoncesUnsettled {
 		tx, c := &r.Txs[decision.Leg], b.chainOf(r, int(decision.Leg))

@@ -1,14 +1,12 @@
 package admission
 
 import (
-	"errors"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -143,15 +141,11 @@ func TestAmongRandomRivalsNobodyWaitsForANonceThatIsTaken(t *testing.T) {
 	}
 }
 
+// Guarantees: G12.
 func TestAReplacedRequestIsToldSoWhileItsChainLags(t *testing.T) {
 	w := newWalletRig(t)
 	w.send(w.call(dearer(rival(0))))
 	w.windows[ferrow].First = 0
 	w.send(w.fromBlock(8, nonce(0)), w.call(nonce(1)))
-	knownbug.Expect(t, 4880, func() error {
-		if got := w.String(); got != "5.0 nonce_too_low chain_lagging" {
-			return errors.New(got)
-		}
-		return nil
-	})
+	w.expect("5.0 nonce_too_low chain_lagging")
 }
