@@ -70,6 +70,7 @@ type dispatcher struct {
 	// capacityFreed wakes awaitCapacity.
 	capacityFreed chan struct{}
 	lanes         methodLanes
+	companions    companionRuns
 	// resultBytes is the sum of resultBytes over the messages whose answers are not written yet.
 	resultBytes atomic.Int64
 	// unread counts the calls of a WebSocket that have their reply and are queued for writing.
@@ -241,7 +242,9 @@ func (d *dispatcher) prepare(c *call) {
 		return
 	}
 	if c.isBeyondRate {
-		method = d.server.Companions[string(c.method)]
+		name := string(c.method)
+		c.start = func(reply Reply) { d.startCompanion(c.message, name, reply) }
+		return
 	}
 	if c.pollWait > 0 {
 		method = paced(method, c.pollWait)
@@ -262,7 +265,7 @@ func (d *dispatcher) prepare(c *call) {
 			reply(nil, errOverClientLimit)
 			return
 		}
-		ctx := context.WithValue(d.callCtx, arrivalKey{}, time.Now())
+		ctx := d.contextOfArrival()
 		d.lanes.start(name, func() {
 			d.client.Release(queuedBytes)
 			result, err := d.run(ctx, c.message, method, params)
@@ -272,6 +275,11 @@ func (d *dispatcher) prepare(c *call) {
 			reply(result, err)
 		})
 	}
+}
+
+// contextOfArrival returns the context of a Method's call that arrives now.
+func (d *dispatcher) contextOfArrival() context.Context {
+	return context.WithValue(d.callCtx, arrivalKey{}, time.Now())
 }
 
 // run calls a Method, and encodes its result at once to learn its size.

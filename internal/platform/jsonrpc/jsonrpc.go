@@ -81,7 +81,8 @@ type Server struct {
 	Methods Methods
 	Ordered map[string]Ordered
 	// Companions has the Methods, without parameters, that a library calls along with an Ordered call, and whose refusal
-	// it takes for that call's. Beyond the rate limit, the form given here answers. It must cost little more than a refusal.
+	// it takes for that call's. Beyond the rate limit, the form given here answers, with a small result that
+	// the calls of a connection share. It must cost little more than a refusal.
 	Companions Methods
 	// Polls names the Methods that clients call again and again while they wait, and says for how long a call may wait
 	// for its client's rate limit. They are charged to ratelimit.ForPolls.
