@@ -471,3 +471,17 @@ func TestAWithdrawalsHashTellsThatItWasMadeOnceItsChainIsPruned(t *testing.T) {
 		}
 	})
 }
+
+func TestTheFeeOfARepeatSaysNothingOfAnotherClientsWithdrawal(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := new(tinyNetwork)
+		n.refuseWrites(refusal.FeeTooLow)
+		c := clientOf(n.serve(t, nil))
+		for _, want := range []error{ErrOutcomeUnknown, ErrFeeTooLow} {
+			if _, err := c.Withdraw(t.Context(), key, WithdrawOptions{Chain: "ferrow", Amount: seven, Nonce: new(uint64), Tag: 3}); !errors.Is(err, want) {
+				t.Errorf("the repeat ends in %v, and not in %v", err, want)
+			}
+			time.Sleep(replaceTimeout)
+		}
+	})
+}

@@ -223,7 +223,10 @@ func (a *withdrawalAttempt) run(ctx context.Context, w Withdrawal) (Withdrawal, 
 	if errors.Is(f.err, ErrOutcomeUnknown) {
 		a.call.request = &f.request
 	}
-	return a.end(ctx, w, f.receipt, f.err)
+	if w, err = a.end(ctx, w, f.receipt, f.err); err != nil && a.call.isInDoubt && !errors.Is(err, ErrUnknownChain) {
+		err = asUnknown(err) // What is wrong with this transaction, such as its fee, says nothing of another Client's.
+	}
+	return w, err
 }
 
 // send signs the withdrawal, and asks for its promise.

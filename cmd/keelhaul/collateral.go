@@ -62,7 +62,7 @@ type refundCmd struct {
 func (c *refundCmd) Run(ctx context.Context) error {
 	s, err := c.connect()
 	if err != nil {
-		return err
+		return c.unlessRepeated(err)
 	}
 	chain := &record.ChainTerms{Name: spelling(c.From, s.ChainNames())}
 	if err := c.checkIsOwners(ctx, s, chain.Name); err != nil {
@@ -107,7 +107,7 @@ type allowWithdrawalsCmd struct {
 func (c *allowWithdrawalsCmd) Run(ctx context.Context) error {
 	network, err := c.load()
 	if err != nil {
-		return err
+		return c.unlessRepeated(err)
 	}
 	chain := &record.ChainTerms{Name: spelling(c.From, network.ChainNames())}
 	return c.send(ctx, &record.OperatorTx{Kind: record.AllowWithdrawals, Amount: c.Ether.wei, Chain: chain})
@@ -139,7 +139,7 @@ type retireSignerCmd struct {
 func (c *retireSignerCmd) Run(ctx context.Context) error {
 	s, err := c.connect()
 	if err != nil {
-		return err
+		return c.unlessRepeated(err)
 	}
 	address := common.Address(c.Address)
 	if isOld := c.Stolen && s.Genesis.WasOldSigner(address); c.Nonce == nil && !isOld && s.isSpareSigner(ctx, address) {
@@ -193,11 +193,25 @@ func (f *operatorTxFlags) record(ctx context.Context, s *settlementClient, tx *r
 		return promisedError{fmt.Errorf("%w\nThe operator transaction may still take effect. To be sure that it does so once, "+
 			"repeat this command with %s", err, flagsToRepeat(tx))}
 	}
-	if err != nil {
+	if wasSigned && record.RulesOutOperatorTx(err) {
 		return err
+	} else if err != nil {
+		return f.unlessRepeated(err)
 	}
 	fmt.Printf("Operator transaction %d is in the record.\n", tx.Nonce)
 	return nil
+}
+
+// unlessRepeated returns the failure of a run that has had no effect. For a repeat, that says nothing of the earlier run.
+func (f *operatorTxFlags) unlessRepeated(err error) error {
+	if f.Nonce == nil {
+		return err
+	}
+	flags := repeatFlags(*f.Nonce, f.Tag)
+	if f.AnyTag {
+		flags += " --any-tag"
+	}
+	return promisedError{fmt.Errorf("%w\nThis run has had no effect. An earlier one may have, so go on only with %s", err, flags)}
 }
 
 // flagsToRepeat returns the flags with which a command signs the same operator transaction again.
@@ -211,10 +225,10 @@ func flagsToRepeat(tx *record.OperatorTx) string {
 // send calls record, and shows the result.
 func (f *operatorTxFlags) send(ctx context.Context, tx *record.OperatorTx) error {
 	s, err := f.connect()
-	if err == nil {
-		err = f.record(ctx, s, tx)
-	}
 	if err != nil {
+		return f.unlessRepeated(err)
+	}
+	if err := f.record(ctx, s, tx); err != nil {
 		return err
 	}
 	switch tx.Kind {
@@ -294,7 +308,7 @@ var errNotSent = errors.New("the signed order was not sent")
 func (s *settlementClient) sendSigned(ctx context.Context, tx *record.OperatorTx) error {
 	var before collateral
 	if err := s.call(ctx, &before, "keelhaul_collateral"); err != nil {
-		return promisedError{fmt.Errorf("%w\nThis run has sent nothing. An earlier one may have, so go on only with %s", err, flagsToRepeat(tx))}
+		return err
 	}
 	return s.sendAfter(ctx, &before, tx)
 }

@@ -46,7 +46,7 @@ type depositCmd struct {
 func (c *depositCmd) Run(ctx context.Context) error {
 	s, err := c.connect()
 	if err != nil {
-		return err
+		return c.unlessRepeated(err)
 	}
 	ctx = trustingGateways(ctx, s.Network)
 	tx := &record.OperatorTx{Kind: record.DepositEscrow, Amount: c.Ether.wei, Tag: c.Tag}
@@ -115,14 +115,6 @@ func (c *depositCmd) fitsPayer(payer common.Address, chain string) (bool, error)
 		}
 	}
 	return c.From == "" || strings.EqualFold(c.From, chain), nil
-}
-
-// unlessRepeated returns a failure that came before anything was sent. For a repeat, that says nothing of the earlier run.
-func (c *depositCmd) unlessRepeated(err error) error {
-	if c.Nonce == nil {
-		return err
-	}
-	return promisedError{fmt.Errorf("%w\nThis run has paid nothing. An earlier one may have, so go on only with --nonce %d", err, *c.Nonce)}
 }
 
 // wasMadeInPredecessor reports whether a deposit has taken effect, although its operator transaction was lost. A transfer does
@@ -342,7 +334,7 @@ type operatorPayoutCmd struct {
 func (c *operatorPayoutCmd) Run(ctx context.Context) error {
 	s, err := c.connect()
 	if err != nil {
-		return err
+		return c.unlessRepeated(err)
 	}
 	key, err := s.operatorKey(ctx)
 	if err != nil {

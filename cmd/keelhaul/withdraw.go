@@ -86,7 +86,8 @@ func (c *userWithdrawCmd) failure(err error, w client.Withdrawal) error {
 	if c.Nonce != nil {
 		w.Nonce, w.Tag, w.TxHash = *c.Nonce, c.Tag, cmp.Or(w.TxHash, c.TxHash)
 	}
-	isRuledOut := (errors.Is(err, client.ErrNonceTooLow) || errors.Is(err, client.ErrMalformed)) && !saysNothingOfRequest(err)
+	wasWellFormed := c.Tag != 0 || c.TxHash != (common.Hash{}) // Only such a run has printed these.
+	isRuledOut := (errors.Is(err, client.ErrNonceTooLow) || errors.Is(err, client.ErrMalformed) && !wasWellFormed) && !saysNothingOfRequest(err)
 	if errors.Is(err, client.ErrOutcomeUnknown) || (c.Nonce != nil && !isRuledOut) {
 		return promisedError{fmt.Errorf("%w\nA withdrawal with nonce %d may be made all the same, so go on only with %s",
 			err, w.Nonce, withdrawalFlags(w))}

@@ -1368,12 +1368,12 @@ The command removes the last four from a bug that is no longer open.
 | 4851 | [At full load, a chain's node that has fallen behind its standby may not catch up](4851-a-trailing-node-never-catches-up.md) | partly fixed |
 | 4852 | [In overload, the checker took a true refusal of a hijacked bundle for a wrong one](4852-two-wrong-reasons-under-load.md) | fixed |
 | 4860 | [A catch-up on a slow link sends the same entries again and again](4860-a-catch-up-on-a-slow-link-stalls.md) | fixed |
-| 4880 | [A replaced request gets chain_lagging, and not nonce_too_low](4880-a-replaced-request-gets-chain-lagging.md) | open |
+| 4880 | [A replaced request gets chain_lagging, and not nonce_too_low](4880-a-replaced-request-gets-chain-lagging.md) | fixed |
 | 4900 | [A gateway's stop could cut off the longest call](4900-a-stop-cuts-off-the-longest-call.md) | fixed |
 | 4901 | [One flipped bit in an engine's `genesis.json` kept its chain down](4901-a-bit-in-an-engines-genesis-keeps-its-chain-down.md) | fixed |
 | 4902 | [A leader that loses packets keeps the lead](4902-a-lossy-leader-keeps-the-lead.md) | open |
 | 4903 | [An old copy of a gateway's directory erased the receipts that it had saved](4903-an-old-copy-of-a-gateway-erases-its-receipts.md) | fixed |
-| 4904 | [A flood of `eth_blockNumber` takes a core of its gateway](4904-a-flood-of-block-numbers-takes-a-core.md) | open |
+| 4904 | [A flood of `eth_blockNumber` takes a core of its gateway](4904-a-flood-of-block-numbers-takes-a-core.md) | fixed |
 | 4905 | [In a flood, reads began too late to outlast a hiccup](4905-reads-begin-too-late-in-a-flood.md) | fixed |
 | 4906 | [A slow follower drifted behind in spite of the log's rate limit](4906-a-slow-follower-drifts-behind.md) | fixed |
 | 4907 | [The audit passed gaps of over 3 s on separate machines](4907-the-audit-passes-long-gaps.md) | open |
@@ -1388,6 +1388,8 @@ The command removes the last four from a bug that is no longer open.
 | 4928 | [Each page of a settlement block decodes the whole block](4928-each-page-decodes-a-whole-block.md) | fixed |
 | 4990 | [The test of a joined chain hangs if its engine reports damage late](4990-a-late-report-of-damage-hangs-a-test.md) | fixed |
 | 5000 | [A joined chain's own ether withdraws what payouts have brought to others](5000-own-ether-withdraws-others-payouts.md) | fixed |
+| 5060 | [A withdrawal's repeat ends in the final `fee_too_low`, and the first copy is then made](5060-a-repeats-fee-rules-out-a-withdrawal.md) | fixed |
+| 5061 | [The repeat of a `collateral` command exits with 1 if its signer fails](5061-a-repeat-whose-signer-fails-exits-with-1.md) | fixed |
 | 5150 | [Connections that a node had forgotten failed calls long after its restart](5150-forgotten-connections-fail-later-calls.md) | fixed |
 | 5151 | [The simulation's judge took a paid claim for a paid split](5151-the-judge-took-a-paid-claim-for-a-split.md) | fixed |
 | 5152 | [`admin replace` still forgot the engine of a chain that was added later](5152-replace-forgets-an-added-chains-engine.md) | fixed |

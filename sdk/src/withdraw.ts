@@ -152,6 +152,9 @@ export class Withdrawer {
     return new Pipeline(gateways, fees, signer).send([{ chain, value: amount, maxGasPrice, ...withdrawalCall }], options, own).then(made, (error: KeelhaulError) => {
       if (isReason(error, 'outcome_unknown') && error.txs) call.sent = { ...options, txs: error.txs }
       return explain(error)
+    }).catch((error: unknown) => {
+      // What is wrong with this transaction, such as its fee, says nothing of another client's.
+      throw call.isInDoubt && !isReason(error, 'unknown_chain') ? asUnknown(error) : error
     })
   }
 

@@ -285,3 +285,12 @@ test('a failing gateway does not hide that another has said pruned', async (t) =
   const gateways = ['pruned', slowly('unavailable')].map((answer) => new TinyNetwork().serve(t, { keelhaul_getTransactionStatus: () => answer }))
   await assert.rejects(connect(...(await Promise.all(gateways))).getTransactionStatus({ hash: zeroHash }), { reason: 'pruned' })
 })
+
+test("the fee of a repeat says nothing of another client's withdrawal", async (t) => {
+  const network = new TinyNetwork()
+  network.refuseWrites('fee_too_low')
+  const keelhaul = connect(await network.serve(t))
+  const error = await endOf(keelhaul.withdraw({ ...seven, nonce: 0, tag: 3n }))
+  assert.deepEqual([error?.reason, error?.expectedNonce, error?.tag], ['outcome_unknown', 0, 3n])
+  assert.equal((await endOf(keelhaul.withdraw(seven)))?.reason, 'fee_too_low')
+})

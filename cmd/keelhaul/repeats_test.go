@@ -1,0 +1,48 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/record"
+)
+
+func TestTheRepeatOfAnOperatorTransactionFailsForGoodOnlyIfItsNonceIsTaken(t *testing.T) {
+	for name, c := range map[string]struct {
+		collateral       map[string]any
+		answer           error
+		hasConfig, wants bool
+	}{
+		"no configuration": {nil, nil, false, true},
+		"no signature":     {map[string]any{"operator": common.Address{1}, "keyChanges": "0x0"}, nil, true, true},
+		"too little":       {map[string]any{}, refusal.InsufficientFunds, true, true},
+		"nonce taken":      {map[string]any{}, refusal.NonceTooLow, true, false},
+	} {
+		network := withMember(t, jsonrpc.Methods{
+			"keelhaul_collateral": func(context.Context, jsonrpc.Params) (any, error) { return c.collateral, nil },
+			"keelhaul_move":       func(context.Context, jsonrpc.Params) (any, error) { return nil, c.answer },
+		}, nil)
+		flags := operatorTxFlags{Nonce: new(uint64(4)), Tag: 7}
+		if flags.Config = t.TempDir(); c.hasConfig {
+			flags.Config = network.Dir
+		}
+		err := flags.send(t.Context(), &record.OperatorTx{Kind: record.Withdraw})
+		if _, isOpen := errors.AsType[promisedError](err); err == nil || isOpen != c.wants || isOpen && !strings.HasSuffix(err.Error(), "--nonce 4 --tag 7") {
+			t.Errorf("%s: the repeat ends in %T: %v", name, err, err)
+		}
+	}
+}
+
+func TestAMalformedRepeatOfAWithdrawalSaysNothingOfTheEarlierRun(t *testing.T) {
+	repeat := userWithdrawCmd{Nonce: new(uint64), TxHash: common.Hash{1}}
+	if _, isOpen := errors.AsType[promisedError](repeat.failure(client.ErrMalformed, client.Withdrawal{})); !isOpen {
+		t.Error("the withdrawal counts as not made")
+	}
+}
