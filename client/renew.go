@@ -43,6 +43,7 @@ func (c *Client) Renew(
 		_ = r.watch.refresh(ctx, c) // A leg that has landed matters more than err. Any that is not looked up stays open.
 		return r.outcome(err)
 	}
+	r.keepPricesOfCover()
 	return r.run(ctx, options)
 }
 
@@ -82,6 +83,27 @@ func (r *replacer) keepPrices() {
 		chain, _ := r.pipeline.client.Network().Chain(use.chain)
 		limit := above(common.Big0, chain.pricePaid(r.watch.txs[slices.Index(r.watch.uses, use)]))
 		if call := &r.calls[i]; call.Tip == nil && call.MaxGasPrice == 0 && limit.IsUint64() {
+			call.MaxGasPrice = limit.Uint64()
+		}
+	}
+}
+
+// keepPricesOfCover lifts the default limit of each call whose original has paid more for its cover, so that it outbids that. A
+// price far beyond what the largest penalty needs may be a mistake, and is not paid again.
+func (r *replacer) keepPricesOfCover() {
+	n := r.pipeline.client.Network()
+	rates := n.rates()
+	useful := rates.PriceToBuy(amountOf(n.MaxPenalty), minGas(nil))
+	for i, use := range r.nonces {
+		chain, _ := n.Chain(use.chain)
+		limit := common.Big0
+		for j, tx := range r.watch.txs[:r.originals] {
+			if r.watch.uses[j] == use {
+				limit = above(limit, chain.pricePaid(tx))
+			}
+		}
+		buysCover := limit.IsUint64() && limit.Uint64() > DefaultMaxGasPrice && !useful.LtUint64(limit.Uint64()/2)
+		if call := &r.calls[i]; call.Tip == nil && call.MaxGasPrice == 0 && buysCover {
 			call.MaxGasPrice = limit.Uint64()
 		}
 	}

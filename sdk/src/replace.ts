@@ -8,11 +8,11 @@ import { isRelative } from './clock.js'
 import type { EndpointPool } from './endpoint-pool.js'
 import { asKeelhaulError, isOver, isReason, isTransient, KeelhaulError, type Reason } from './errors.js'
 import { type Fate, FateWatch, type NonceUse, type Watched } from './fates.js'
-import type { Fees } from './fees.js'
+import { defaultMaxGasPrice, type Fees } from './fees.js'
 import { headerBaseFee, minGas } from './gas.js'
 import type { Gateways } from './gateways.js'
 import type { TransactionStatus } from './history.js'
-import { chainById } from './network.js'
+import { chainById, type Network } from './network.js'
 import { asUnknown, type Repeatable, type UnknownCalls } from './outcome.js'
 import { sleep, unlessAborted } from './pacing.js'
 import { cloneCalls, Pipeline } from './pipeline.js'
@@ -144,6 +144,7 @@ class Replacer {
       if (hasOtherSenders && (!given || this.hasOthersLegLanded())) throw partOfBundle()
       if (!given) options = await renewalOptions(this.services, this.account.address, this.targets.map(({ tx }) => tx), options)
       if (options.penalty != null && asked.penalty == null && maxGasPrice === undefined) await this.keepPrices()
+      else if (!given && maxGasPrice === undefined) await this.keepPricesOfCover()
     } catch (error) {
       // A leg that has landed matters more than the error. Any that is not looked up stays open.
       if (!hasOtherSenders) await this.watch.refresh().catch(() => {})
@@ -155,11 +156,19 @@ class Replacer {
   /** Limits the calls to what outbids their originals. Nothing tells the originals' limits, and a penalty lifts the default one. */
   private async keepPrices() {
     const network = await this.services.gateways.network()
-    this.calls = this.targets.map(({ tx }, i) => {
-      const { gasPrice = 0n, maxFeePerGas = gasPrice, maxPriorityFeePerGas = gasPrice } = parseTransaction(tx)
-      const chain = network.chains.find(({ chainId }) => chainId === chainIdOf(tx))
-      const paid = chain ? min(maxFeePerGas, headerBaseFee(chain) + maxPriorityFeePerGas) : maxFeePerGas
-      return { ...(this.calls[i] as Call), maxGasPrice: paid + 1n }
+    this.calls = this.targets.map(({ tx }, i) => ({ ...(this.calls[i] as Call), maxGasPrice: pricePaid(network, tx) + 1n }))
+  }
+
+  /**
+   * Lifts the default limit of each call whose original has paid more for its cover, so that it outbids that. A price far beyond
+   * what the largest penalty needs may be a mistake, and is not paid again.
+   */
+  private async keepPricesOfCover() {
+    const network = await this.services.gateways.network()
+    this.calls = this.targets.map(({ use }, i) => {
+      const limit = this.originals.reduce((most, rival) => (rival.use.id === use.id ? max(most, pricePaid(network, rival.tx) + 1n) : most), 0n)
+      const buysCover = limit > defaultMaxGasPrice && (limit / 2n) * minGas(undefined) * network.penaltyMultiple <= network.maxPenalty
+      return { ...(this.calls[i] as Call), ...(buysCover ? { maxGasPrice: limit } : {}) }
     })
   }
 
@@ -280,6 +289,12 @@ class Replacer {
     if (originals.includes('missed')) throw error('unknown_chain', 'a chain has been removed, and no original has landed')
     throw error('nonce_too_low', 'other transactions of the account have used the nonces')
   }
+}
+
+function pricePaid(network: Network, tx: Hex): bigint {
+  const { gasPrice = 0n, maxFeePerGas = gasPrice, maxPriorityFeePerGas = gasPrice } = parseTransaction(tx)
+  const chain = network.chains.find(({ chainId }) => chainId === chainIdOf(tx))
+  return chain ? min(maxFeePerGas, headerBaseFee(chain) + maxPriorityFeePerGas) : maxFeePerGas
 }
 
 type RenewalOptions = SendOptions & { maxGasPrice?: bigint }

@@ -294,3 +294,17 @@ test("the fee of a repeat says nothing of another client's withdrawal", async (t
   assert.deepEqual([error?.reason, error?.expectedNonce, error?.tag], ['outcome_unknown', 0, 3n])
   assert.equal((await endOf(keelhaul.withdraw(seven)))?.reason, 'fee_too_low')
 })
+
+test('a renewal keeps a price above the default limit if that buys cover', async (t) => {
+  const gwei = 10n ** 9n
+  const cases: [bigint, bigint | undefined, boolean][] = [
+    [1186n * gwei, undefined, true], [4_761_904_761_905n, undefined, true], [1186n * gwei, 5n * gwei, false], [50_000n * gwei, undefined, false],
+  ]
+  for (const [price, maxGasPrice, isKept] of cases) {
+    const keelhaul = connect(await new TinyNetwork().serve(t, { keelhaul_promise: () => 'insufficient_funds' }))
+    const txs = [await signer.signTransaction({ ...payment, maxFeePerGas: price, maxPriorityFeePerGas: price })]
+    const renewed = await keelhaul.replace({ txs, ...(maxGasPrice ? { maxGasPrice } : {}) }).catch((error) => error.replacement.txs[0])
+    const paid = parseTransaction(renewed).maxFeePerGas ?? 0n
+    assert.ok(isKept ? paid === price + 1n : paid <= 5n * gwei, `after ${price} it pays ${paid}`)
+  }
+})
