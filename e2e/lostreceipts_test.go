@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -10,13 +9,12 @@ import (
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
-	"github.com/keelhaul/keelhaul/internal/gateway/unrecorded"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
 // TestAWalletIsPaidForAPromiseThatAnOverrideHasLost destroys every copy of a payment and of its statement. Nobody holds its receipt,
-// and its gateway is killed before the override.
+// and its gateway is killed right after the answer.
 // Guarantees: G33.
 func TestAWalletIsPaidForAPromiseThatAnOverrideHasLost(t *testing.T) {
 	t.Parallel()
@@ -36,13 +34,9 @@ func TestAWalletIsPaidForAPromiseThatAnOverrideHasLost(t *testing.T) {
 	}
 	alice := g.newAccount()
 	call[common.Hash](t, g.url+"/chain/ferrow", "eth_sendRawTransaction", bundle(alice.nextTx(ferrow)).Txs[0])
+	stop("kill", gateway.Name)
 	stop("wipe", "sequencers")
 	stop("wipe", "ferrow")
-	harness.Eventually(t, "the gateway has saved the receipt", func() error {
-		_, err := os.Stat(filepath.Join(devnet.DataDir(network.Dir, gateway.Name), unrecorded.FileName))
-		return err
-	})
-	stop("kill", gateway.Name)
 	for _, start := range starts {
 		start()
 	}
@@ -88,4 +82,37 @@ func TestAWalletIsPaidForAPromiseThatASuccessorHasLost(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 	}
 	equal(t, "what was paid", g.paidTo(t, alice), kept.Promise.Penalty.Dec())
+}
+
+// TestAWalletIsPaidForAFinalPaymentThatARecoveryFromABackupUndoes leaves only a backup and the gateways' disks. A payment from before
+// the backup stays, and earns nothing.
+// Guarantees: G34.
+func TestAWalletIsPaidForAFinalPaymentThatARecoveryFromABackupUndoes(t *testing.T) {
+	t.Parallel()
+	dir, port := harness.Reserve(t)
+	network, err := devnet.Up(t.Context(), devnet.Options{Dir: dir, Port: port, Binary: harness.Binary, Genesis: func(g *genesis.Genesis) {
+		g.Chains, g.SlotMs = g.Chains[:2], 500
+	}})
+	check(t, err)
+	t.Cleanup(func() { check(t, network.Stop()) })
+	gateway := network.Config.Of(config.Gateway)[0]
+	g := connect(t, gateway.URL())
+	alice, bob := g.newAccount(), g.newAccount()
+	kept := g.promise(t, bundle(bob.nextTx(ferrow)))
+	g.checkHonored(t, kept)
+	backup, next := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "next")
+	succeeds(t, "backup", "--dir", dir, "--out", backup)
+	call[common.Hash](t, g.url+"/chain/ferrow", "eth_sendRawTransaction", bundle(alice.nextTx(ferrow)).Txs[0])
+	g.checkHonored(t, g.promise(t, bundle(g.newAccount().nextTx(ferrow))))
+	g.checkHonored(t, g.promise(t, bundle(g.newAccount().nextTx(ferrow)))) // By now the gateway has heard that the payment is recorded.
+	check(t, network.Stop())
+
+	succeeds(t, "recover", "apply", "--config", devnet.ConfigDir(dir), "--out", next, "--successor", "--lose-chain-blocks",
+		backup, devnet.DataDir(dir, gateway.Name))
+	g, _ = resume(t, next, port)
+	for deadline := time.Now().Add(time.Minute); g.paidTo(t, alice) == "0" && time.Now().Before(deadline); {
+		time.Sleep(200 * time.Millisecond)
+	}
+	equal(t, "what was paid", g.paidTo(t, alice), kept.Promise.Penalty.Dec())
+	equal(t, "what was paid for the payment that stays", g.paidTo(t, bob), "0")
 }

@@ -104,6 +104,7 @@ A few terms recur:
 - [successors.md](successors.md): Settlement never goes back. Anchors reveal a rollback, and an offline command makes a
   new group or a successor network.
 - [safe-defaults.md](safe-defaults.md): A new network listens narrowly, serves HTTPS and keeps a week of the record, and an existing one still upgrades.
+- [receipts-on-disk.md](receipts-on-disk.md): A gateway writes each receipt before its answer, and syncs it afterwards.
 - [holes.md](holes.md): Damage is a hole, which is repaired by hash before any election.
 - [failed-fsync.md](failed-fsync.md): A log writes again what it cannot prove durable.
 - [copies.md](copies.md): Settlement's members keep the chains' blocks. A second node of each chain writes a third as

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -12,8 +11,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// keepReceipts keeps the promises among some results until the record has them.
-func (g *gateway) keepReceipts(results []pipeline.Result) {
+// keepReceipts keeps the promises among some results, whose replies must wait for the write.
+func (g *gateway) keepReceipts(results []pipeline.Result) unrecorded.Write {
 	var answers []unrecorded.Answer
 	for i := range results {
 		r := &results[i]
@@ -26,24 +25,13 @@ func (g *gateway) keepReceipts(results []pipeline.Result) {
 		}
 		answers = append(answers, unrecorded.Answer{Sequence: o.Sequence(), Statement: o.Statement, Proof: o.Proof, Batch: &r.Batches[o.Batch]})
 	}
-	g.unrecorded.Keep(answers)
+	return g.unrecorded.Keep(answers)
 }
 
-// startClaiming runs claimLostReceipts until stop is called, which waits until the last receipts are saved.
+// startClaiming saves the receipts, and claims those that an override may have lost. stop waits until the last ones are saved.
 func (g *gateway) startClaiming(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	var claiming sync.WaitGroup
-	claiming.Go(func() { g.claimLostReceipts(ctx) })
-	return func() {
-		cancel()
-		claiming.Wait()
-	}
-}
-
-// claimLostReceipts claims the receipts that an override may have lost, until ctx ends.
-func (g *gateway) claimLostReceipts(ctx context.Context) {
 	settlement := newRelay(g.node.Net, config.Settlement)
-	g.unrecorded.Run(ctx, g.node.Logger, func(ctx context.Context, a *unrecorded.Answer) error {
+	return g.unrecorded.Start(ctx, g.node.Logger, func(ctx context.Context, a *unrecorded.Answer) error {
 		var receipt promise.Receipt
 		outcome := protocol.Outcome{Number: uint64(a.Sequence), Statement: a.Statement, Proof: a.Proof}
 		if err := new(outcomeReader).readReceipt(&receipt, &outcome, a.Batch); err != nil {

@@ -43,7 +43,7 @@ type gateway struct {
 	feed     *sequenced.Feed
 	wallets  *ethrpc.Endpoints
 	history  history
-	// unrecorded has the receipts whose statements the record may lack.
+	// unrecorded has the receipts that this gateway has given, and claims those that are lost.
 	unrecorded *unrecorded.Keeper
 	// chainsCheck comes before each answer that there is no such chain.
 	chainsCheck *chainsCheck
@@ -67,7 +67,7 @@ func newGateway(n *node.Node) *gateway {
 		senderLimits: ratelimit.NewSenders(n.Net.Tuning.Limits.SenderRate),
 		sockets:      jsonrpc.NewSockets(),
 		feed:         sequenced.New(n.Transport),
-		unrecorded:   unrecorded.New(disk.OS, n.DataDir),
+		unrecorded:   unrecorded.New(disk.OS, n.DataDir, n.Net.Tuning.RetainMiB<<20),
 	}
 	g.wallets = ethrpc.NewEndpoints(n.Net, g)
 	g.history = g.newHistory()
@@ -91,7 +91,7 @@ func (g *gateway) Receive(now time.Time, from string, message any) {
 		g.slots.note(now, heartbeat.Slots, g.node.Net.Tuning.Cutoff)
 		g.feed.NoteNext(now, heartbeat.NextSequence)
 		g.pipeline.Hear(now, heartbeat)
-		g.unrecorded.Hear(now, heartbeat)
+		g.unrecorded.Hear(heartbeat)
 	} else if isHeartbeat && heartbeat.HandsOver {
 		g.pipeline.NoteHandOver(now)
 	}
@@ -116,12 +116,13 @@ func (g *gateway) Flush(now time.Time) {
 	if answered := g.Forwarder.Flush(now); len(answered) > 0 {
 		g.bookEnd.Store(g.BookEnd())
 		results := g.pipeline.Settle(now, answered)
+		write := g.keepReceipts(results)
 		for i := range results {
 			g.chargeSender(now, &results[i])
 			chargeRefusal(&results[i])
 		}
 		for group := range slices.Chunk(results, repliesPerGoroutine) {
-			go g.sendReplies(now, newReplyGroup(group))
+			go g.sendReplies(now, newReplyGroup(group), write)
 		}
 		g.Reuse(answered)
 	}
@@ -153,11 +154,11 @@ func newReplyGroup(results []pipeline.Result) *replyGroup {
 }
 
 // sendReplies builds the reply for each result, and passes the reply to the client's connection.
-func (g *gateway) sendReplies(answered time.Time, group *replyGroup) {
+func (g *gateway) sendReplies(answered time.Time, group *replyGroup, write unrecorded.Write) {
 	reader, results := &group.reader, group.results
 	defer replyGroups.Put(group)
 	defer clear(results)
-	g.keepReceipts(results) // A request may be used again once it has ended.
+	write.Wait()
 	reader.genesis, reader.batch = g.node.Net.Current(), nil
 	reader.needsUpgrade, reader.slots = false, nil
 	if heard := g.pipeline.Heard(); heard != nil {

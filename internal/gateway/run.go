@@ -30,9 +30,6 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	n.Mux.Handle("/chain/{chain}/early/{$}", early)
 	g.serveDownloads(n.Mux)
 	defer g.wallets.Start(ctx, n.DataDir, n.Logger)()
-	if err := g.unrecorded.Load(); err != nil {
-		n.Logger.Warn("cannot read the saved receipts; after an override, their holders must claim them", "err", err)
-	}
 	defer g.startClaiming(ctx)()
 	ports := nodecall.StartProbing(ctx, n.Net, n.Name, config.ChainRole, config.Settlement, config.Oracle)
 	n.Status = func() (bool, map[string]any) {

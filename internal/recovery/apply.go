@@ -92,7 +92,7 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 		switch {
 		case err != nil:
 		case node.Role == config.Gateway:
-			err = unrecorded.Merge(in.fsys, p.record.nodeDirs[node.Name], dir)
+			err = unrecorded.Merge(in.fsys, p.record.nodeDirs[node.Name], dir, p.needsClaim)
 		case node.Role == config.Settlement:
 			err = p.writeMember(in.fsys, dir)
 		case node.Role == config.Oracle:

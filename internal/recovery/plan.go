@@ -75,6 +75,8 @@ type Plan struct {
 	chains  []*salvage.Remains
 	// carried has, by chain, the legs that a successor seals.
 	carried map[int]salvage.OpenLegs
+	// shared has, by chain, the last of the record's final blocks that a successor continues.
+	shared []promise.BlockNumber
 	// booked has each chain's last final block as of the cashbook, if that is later than the record. uncovered says which chains
 	// have payouts that it lacks.
 	booked    []protocol.Header

@@ -38,7 +38,7 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		remains.Chains = append(remains.Chains, history)
+		remains.Chains, p.shared = append(remains.Chains, history), append(p.shared, history.Shared)
 	}
 	if err := p.keepEngines(); err != nil {
 		return err
@@ -81,6 +81,15 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 		"signs under a new domain, which clients and contracts must be given",
 	)
 	return nil
+}
+
+// needsClaim reports whether a successor may owe the penalty of a promise without knowing it: the surviving record lacks its statement,
+// or does not show one of its blocks to be final and kept.
+func (p *Plan) needsClaim(given *promise.Promise) bool {
+	return given.Sequence > p.record.state.Recorded || slices.ContainsFunc(given.Legs, func(leg promise.Leg) bool {
+		chain := p.rules().ChainByID(leg.ChainID)
+		return chain < 0 || chain >= len(p.shared) || leg.BlockNumber > p.shared[chain]
+	})
 }
 
 // heightOfProvenBlocks returns how far the record can have been when the newest block was due that is proven final. It bounds one

@@ -1,7 +1,11 @@
-// Package unrecorded claims the receipts that a gateway has given, and whose statements an override or a successor may have lost. A
-// plain wallet holds no receipt, so nobody else could claim its penalty.
+// Package unrecorded claims the receipts that a gateway has given, and that an override or a successor may have lost. A plain wallet
+// holds no receipt, so nobody else could claim its penalty.
 //
-// A Keeper holds each receipt until the leader says that the record has its statement. Nothing waits for it.
+// A Keeper writes each receipt to the gateway's disk before its answer, and syncs it afterwards. It keeps recorded ones too, as far
+// as its room allows, since a recovery from a backup loses their statements. journal/receipts-on-disk.md has the options.
+//
+// unrecorded.go decides which receipts are lost, and claims.go claims them. writer.go writes and prunes the files, files.go has their
+// format, and merge.go passes them on to a successor.
 package unrecorded
 
 import (
@@ -10,24 +14,12 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/promise"
-)
-
-const (
-	// maxKept bounds the receipts that wait for their statements, and also those that wait to be claimed. Statements take under 2 s,
-	// so it is reached only while settlement is down. The oldest receipts then go, since their legs have long been delivered.
-	maxKept = 1 << 18
-	// claimsAtOnce is a sixteenth of the actions that a settlement block takes.
-	claimsAtOnce = 256
-	// pause follows a round of claims that was empty, or of which some got no answer.
-	pause = time.Second
 )
 
 // An Answer is the part of the leader's answer from which a receipt can be built. It shares that message's memory.
@@ -38,121 +30,132 @@ type Answer struct {
 	Batch     *protocol.SignedBatch
 }
 
-// A Keeper holds a gateway's latest receipts. Any goroutine may call its methods.
+// marks say which receipts need a claim. Old marks, or none, only cause needless claims.
+type marks struct {
+	// Fence and Recorded are the highest that a leader has named.
+	Fence    promise.Sequence `pb:"1"`
+	Recorded promise.Sequence `pb:"2"`
+	// Lost has a span for each rise of Fence.
+	Lost []span `pb:"3"`
+	// Pinned is the last volume that may hold a lost receipt which awaits its claim, or 0. No volume up to it is pruned.
+	Pinned uint64 `pb:"4"`
+}
+
+// A span is the sequence numbers between After and Before, whose statements an override may have lost.
+type span struct {
+	After     promise.Sequence `pb:"1"`
+	Before    promise.Sequence `pb:"2"`
+	IsClaimed bool             `pb:"3"`
+	// isTaken is set once this process has begun to read the span's receipts.
+	isTaken bool
+}
+
+func (s span) has(sequence promise.Sequence) bool { return s.After < sequence && sequence < s.Before }
+
+func spanOf(spans []span, sequence promise.Sequence) int {
+	return slices.IndexFunc(spans, func(s span) bool { return s.has(sequence) })
+}
+
+// A Keeper holds a gateway's receipts. Any goroutine may call its methods.
 type Keeper struct {
-	mu sync.Mutex
-	// kept has the arguments of Keep, oldest first, and count is the number of their Answers.
-	kept  [][]Answer
-	count int
-	// lost has the answers that are to be claimed, oldest first.
-	lost []Answer
-	// heardAt is the time of the last heartbeat, and keptAt that of the last Keep. hasNews is set if that came after the last save.
-	heardAt, keptAt time.Time
-	hasNews         bool
-
 	fsys disk.FS
-	path string
-	// savedUpTo is the highest sequence number in the file, or 0. It belongs to Run.
-	savedUpTo promise.Sequence
+	dir  string
+	// maxBytes bounds the volumes that are not pinned. isNearlyFull reports whether the disk has no room for that many.
+	maxBytes, volumeBytes int64
+	isNearlyFull          func() bool
+
+	// mu is never held during a call to the disk.
+	mu    sync.Mutex
+	marks marks
+	// newest is the number of the last volume.
+	newest uint64
+	queue
 }
 
-// New returns a Keeper that holds nothing, and has its file in a directory.
-func New(fsys disk.FS, dir string) *Keeper {
-	return &Keeper{fsys: fsys, path: filepath.Join(dir, FileName)}
-}
-
-// Keep takes over some answers.
-func (k *Keeper) Keep(answers []Answer) {
-	if len(answers) == 0 {
-		return
+// New returns a Keeper that has about maxBytes of files in a data directory.
+func New(fsys disk.FS, dataDir string, maxBytes int64) *Keeper {
+	return &Keeper{
+		fsys: fsys, dir: filepath.Join(dataDir, DirName), maxBytes: max(maxBytes, minBytes), volumeBytes: volumeBytes,
+		isNearlyFull: func() bool { return fsys == disk.OS && disk.IsNearlyFull(dataDir) },
+		queue:        queue{hasWork: make(chan struct{}, 1)},
 	}
+}
+
+// Start takes over the files of earlier processes. Until stop is called, the Keeper then writes the receipts and claims the lost ones.
+// Start must precede Hear. A failing disk stops neither the gateway nor the claims of its last receipts.
+func (k *Keeper) Start(ctx context.Context, log *slog.Logger, claim func(context.Context, *Answer) error) (stop func()) {
+	saved, err := readMarks(k.fsys, k.dir)
+	if err != nil {
+		log.Warn("cannot read which receipts are recorded; after an override this gateway claims all that it has", "err", err)
+	}
+	k.marks = saved
+	w := newWriter(k, log)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var running sync.WaitGroup
+	running.Go(func() { w.appendUntil(ctx) })
+	running.Go(func() { w.maintainUntil(ctx) })
+	running.Go(func() { (&claimer{Keeper: k, log: log, claim: claim}).run(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+		w.close()
+	}
+}
+
+// Hear takes the leader's heartbeat. It has the receipts of earlier logs claimed, unless their statements are known to be recorded.
+func (k *Keeper) Hear(leader *protocol.Heartbeat) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.kept, k.count, k.hasNews = append(k.kept, answers), k.count+len(answers), true
-	k.keptAt = time.Now()
-	for k.count > maxKept {
-		k.dropOldest()
+	m := &k.marks
+	if leader.Fence > m.Fence {
+		m.Lost = append(m.Lost, span{After: max(m.Recorded+1, m.Fence) - 1, Before: leader.Fence})
+		m.Fence, m.Pinned = leader.Fence, k.newest
+	}
+	if leader.Fence == m.Fence {
+		m.Recorded = max(m.Recorded, leader.Recorded)
 	}
 }
 
-func (k *Keeper) dropOldest() {
-	k.count -= len(k.kept[0])
-	k.kept[0], k.kept = nil, k.kept[1:]
-}
-
-// Hear takes the leader's heartbeat. It forgets the receipts whose statements are recorded, and has those of earlier logs claimed.
-func (k *Keeper) Hear(now time.Time, leader *protocol.Heartbeat) {
-	isUnrecorded := func(a Answer) bool { return a.Sequence >= leader.Fence && a.Sequence > leader.Recorded }
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.heardAt = now
-	for len(k.kept) > 0 && !slices.ContainsFunc(k.kept[0], isUnrecorded) {
-		for _, a := range k.kept[0] {
-			if a.Sequence < leader.Fence && len(k.lost) < maxKept {
-				k.lost = append(k.lost, a)
-			}
-		}
-		k.dropOldest()
-	}
-}
-
-// Run claims the lost receipts until ctx ends, and repeats each claim until settlement has decided it. It also keeps the file.
-func (k *Keeper) Run(ctx context.Context, log *slog.Logger, claim func(context.Context, *Answer) error) {
-	for {
-		var round []Answer
-		if ctx.Err() == nil {
-			round = k.takeLost()
-		}
-		undecided := claimAll(ctx, log, round, claim)
-		k.mu.Lock()
-		k.lost = slices.Insert(k.lost, 0, undecided...)
-		k.mu.Unlock()
-		isStopping := ctx.Err() != nil
-		if err := k.updateFile(isStopping); err != nil {
-			log.Warn("cannot save the last receipts; keep this gateway running until the sequencers serve", "err", err)
-		}
-		if isStopping {
-			return
-		}
-		if len(round) > 0 && len(undecided) == 0 {
+// noteLate has a span read again if an old leader's answer has come after the override. The caller holds k.mu.
+func (k *Keeper) noteLate(answers []Answer) {
+	for i := range answers {
+		if answers[i].Sequence >= k.marks.Fence {
 			continue
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(pause):
+		if lost := spanOf(k.marks.Lost, answers[i].Sequence); lost >= 0 {
+			k.marks.Lost[lost].IsClaimed, k.marks.Lost[lost].isTaken = false, false
+			k.marks.Pinned = k.newest
 		}
 	}
 }
 
-// takeLost returns the next round's answers. The newest come first, since their legs are the likeliest to be lost too.
-func (k *Keeper) takeLost() (round []Answer) {
+// takeLost returns the spans whose receipts are yet to be read, and the answers that may be on no disk.
+func (k *Keeper) takeLost() (spans []span, unwritten [][]Answer) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	rest := max(0, len(k.lost)-claimsAtOnce)
-	round = slices.Clone(k.lost[rest:])
-	if k.lost = slices.Delete(k.lost, rest, len(k.lost)); rest == 0 {
-		k.lost = nil
-	}
-	return round
-}
-
-// claimAll makes all claims at once, and returns those that must be repeated.
-func claimAll(ctx context.Context, log *slog.Logger, round []Answer, claim func(context.Context, *Answer) error) (undecided []Answer) {
-	errs := make([]error, len(round))
-	var claims sync.WaitGroup
-	for i := range round {
-		claims.Go(func() { errs[i] = claim(ctx, &round[i]) })
-	}
-	claims.Wait()
-	for i, err := range errs {
-		if refusal.IsForGood(err) {
-			log.Warn("settlement refuses the claim of a receipt from before an override", "sequence", round[i].Sequence, "err", err)
-		} else if err != nil {
-			undecided = append(undecided, round[i])
+	for i, s := range k.marks.Lost {
+		if !s.IsClaimed && !s.isTaken {
+			spans, k.marks.Lost[i].isTaken = append(spans, s), true
 		}
 	}
-	if len(undecided) < len(round) {
-		log.Info("settlement has answered claims of receipts from before an override", "count", len(round)-len(undecided))
+	if len(spans) > 0 {
+		for _, g := range k.groups {
+			unwritten = append(unwritten, g.answers)
+		}
 	}
-	return undecided
+	return spans, unwritten
+}
+
+// endClaims notes that every claim of the taken spans is decided. Unless all their receipts could be read, they are taken again.
+func (k *Keeper) endClaims(isWhole bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for i, s := range k.marks.Lost {
+		if s.isTaken {
+			k.marks.Lost[i].IsClaimed, k.marks.Lost[i].isTaken = isWhole, false
+		}
+	}
+	if !slices.ContainsFunc(k.marks.Lost, func(s span) bool { return !s.IsClaimed }) {
+		k.marks.Pinned = 0
+	}
 }

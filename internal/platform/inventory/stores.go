@@ -41,7 +41,7 @@ var (
 // These are the directories.
 var (
 	// Gateway has receipts that it would claim after an override, or in a successor. Without them, their holders must.
-	Gateway = slices.Concat(manifest, files(Salvaged, "unrecorded-receipts"), files(Remade, "absent-oracles"))
+	Gateway = slices.Concat(manifest, files(Salvaged, "receipts"), files(Remade, "absent-oracles"))
 	// Sequencer has only what a new group leaves in place. A successor's sequencers start empty.
 	Sequencer = slices.Concat(manifest, marks, raftlog, files(Remade, "era-*", "voters-*", "inherited", "signatures", "voucher-keys"))
 	Member    = slices.Concat(manifest, marks, raftlog, verdictstore, finder, pagestore, copies.In("copies/*"))
