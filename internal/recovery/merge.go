@@ -38,6 +38,8 @@ type mergedRecord struct {
 	finalAt map[rollupID]uint64
 	// older has the blocks before the look-back that no store has, and that the merge has judged.
 	older map[uint64]*recentBlock
+	// unvouched describes the changes to the ledger that no two members have signed.
+	unvouched []string
 
 	blocks       lru.BasicLRU[uint64, *record.Block]
 	archiveFiles lru.BasicLRU[string, []*record.Block]
@@ -150,8 +152,8 @@ func (s *Survey) merge(ctx context.Context) (best *mergedRecord, err error) {
 // maxRejudged bounds the blocks that are judged again to check a checkpoint. That takes minutes at full load.
 const maxRejudged = 4096
 
-// checkCheckpoint fails if another disk's checkpoint, and the blocks since, give another state than start. No hash covers a
-// checkpoint, so one member could otherwise write itself any balance. Older releases kept less in theirs.
+// checkCheckpoint fails if any other disk's checkpoint, and the blocks since, give another state than start. No hash covers a
+// checkpoint, so one member could otherwise write itself any balance, and second it in another directory. Older releases kept less in theirs.
 func (s *Survey) checkCheckpoint(ctx context.Context, start *rules.State) error {
 	own := slices.IndexFunc(s.records, func(c *verdictstore.Copy) bool { return c.Saved == start })
 	if own < 0 {
@@ -165,9 +167,9 @@ func (s *Survey) checkCheckpoint(ctx context.Context, start *rules.State) error 
 	for _, other := range others {
 		switch m, err := s.mergeFrom(ctx, other.Saved, start.Height); {
 		case errors.Is(err, errNeedsHole) || (err == nil && m.state.Height < start.Height):
-		case err != nil || bytes.Equal(m.state.Checkpoint(), start.Checkpoint()):
+		case err != nil:
 			return err
-		default:
+		case !bytes.Equal(m.state.Checkpoint(), start.Checkpoint()):
 			return fmt.Errorf("%s and %s give different ledgers at block %d, so one has a false checkpoint; leave each out in turn "+
 				"with --without, and keep the one that agrees with the other disks", s.records[own].Dir, other.Dir, start.Height)
 		}

@@ -141,7 +141,10 @@ func (p *Plan) chooseCashbook() error {
 	if s.cashbook != nil {
 		s.published = max(s.published, s.cashbook.Height)
 	}
-	return p.checkSigners()
+	if err := p.checkSigners(); err != nil {
+		return err
+	}
+	return p.checkVouched()
 }
 
 // checkSigners fails if a doubted certificate has signed a later cashbook than the plan has. To leave that out could undo final

@@ -446,6 +446,7 @@ func (p *Plan) String() string {
 	list("Left out, since they belong to another network, which may be a successor of this one:", p.record.foreign)
 	list("Their orders do not count, since they lack this configuration's keys/operator.key and operator.authority.key:", p.record.strangers)
 	list("The genesis cannot stay, unless you find more disks, backups, archives or anchors:", p.Obstacles)
+	list("No two members vouch for these changes to the ledger; if you doubt a disk, leave it out with --without:", p.record.unvouched)
 	list("What will be lost:", p.Losses)
 	if len(p.Losses) == 0 {
 		text.WriteString("\nNo block, balance or verdict will be lost.\n")

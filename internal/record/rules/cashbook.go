@@ -299,7 +299,30 @@ func distinct[T comparable](items []T, compare func(a, b T) int) []T {
 // AdoptCashbook replaces the state's cashbook by a later one, which a snapshot and the pages after it give. It returns the
 // header of each chain's last final block as of the last page. Afterwards the state serves only for Bequeath.
 func (s *State) AdoptCashbook(pages []*page.Page) (finals []protocol.Header, err error) {
-	rows := map[string][]byte{}
+	rows, err := rowsOf(pages...)
+	if err = errors.Join(err, rlp.DecodeBytes(rows[finalsKey], &finals), s.readRows(rows)); err == nil && len(finals) != len(s.Chains) {
+		err = errors.New("it lacks a chain")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: the cashbook: %w", record.ErrDamaged, err)
+	}
+	return finals, nil
+}
+
+// HasCashbookOf reports whether the state's cashbook is the one that a snapshot and the pages after it give.
+func (s *State) HasCashbookOf(pages []*page.Page) bool {
+	if s.PaidFrom == 0 {
+		return false
+	}
+	own, _ := rowsOf(&page.Page{Rows: s.changedRows(new(s.everything()))})
+	given, err := rowsOf(pages...)
+	delete(given, finalsKey)
+	return err == nil && maps.EqualFunc(own, given, bytes.Equal)
+}
+
+// rowsOf returns the rows that are left after some pages, by key.
+func rowsOf(pages ...*page.Page) (rows map[string][]byte, err error) {
+	rows = map[string][]byte{}
 	for _, p := range pages {
 		if p.IsSnapshot {
 			clear(rows)
@@ -314,13 +337,7 @@ func (s *State) AdoptCashbook(pages []*page.Page) (finals []protocol.Header, err
 		}
 		err = errors.Join(err, in.Err)
 	}
-	if err = errors.Join(err, rlp.DecodeBytes(rows[finalsKey], &finals), s.readRows(rows)); err == nil && len(finals) != len(s.Chains) {
-		err = errors.New("it lacks a chain")
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: the cashbook: %w", record.ErrDamaged, err)
-	}
-	return finals, nil
+	return rows, err
 }
 
 func (s *State) readRows(rows map[string][]byte) error {

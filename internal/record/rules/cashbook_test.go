@@ -38,7 +38,7 @@ func wantPagesToTellAll(g *rulestest.Game) {
 	read := rules.NewState(g.Config)
 	_, err := read.AdoptCashbook(g.Pages)
 	must(g.T, err)
-	if !bytes.Equal(moneyOf(read), moneyOf(g.State)) {
+	if !bytes.Equal(moneyOf(read), moneyOf(g.State)) || !g.HasCashbookOf(g.Pages) {
 		g.T.Fatalf("after block %d, the pages give another cashbook than the state has", g.Height)
 	}
 	for _, verdicts := range g.Verdicts[g.PaidSince()-1:] {
