@@ -19,9 +19,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/penalty"
 )
 
-// DefaultMaxGasPrice is the MaxGasPrice, in wei, of a Call that sets none. At that price a plain transfer costs 0.021 ether.
-// It cannot follow the base fee, which a gateway could overstate too.
+// DefaultMaxGasPrice is the highest default of a Call's MaxGasPrice, in wei. At that price a plain transfer costs 0.021 ether. The default
+// is 1,000 base fees, but at least 100 gwei. This bound holds even if the gateway that was dialed has overstated the base fee.
 const DefaultMaxGasPrice = 1000 * params.GWei
+
+// maxBaseFees is twice what a recipient in the highest demand costs, and lowestDefault is that at the usual base fee.
+const maxBaseFees, lowestDefault = 1000, 100 * params.GWei
 
 // raisedPriceTTL is how long the client follows a suggested price that is above the base fee. It bounds how long the
 // client overpays after congestion has ended.
@@ -66,7 +69,13 @@ func suggestionsOf(slots []Slot) *suggestions {
 	return fresh
 }
 
+// maxGasPrice returns the highest price at which a call outbids an original, whose price no gateway has chosen.
 func (c *Call) maxGasPrice() uint64 { return cmp.Or(c.MaxGasPrice, DefaultMaxGasPrice) }
+
+// maxAskedPrice returns the highest price that a call pays on a gateway's word. No gateway can change a base fee that the Client knows.
+func (c *Call) maxAskedPrice(chain Chain) uint64 {
+	return cmp.Or(c.MaxGasPrice, max(lowestDefault, min(chain.BaseFee, DefaultMaxGasPrice/maxBaseFees)*maxBaseFees))
+}
 
 // checkTip refuses a call whose Tip would take its price over its MaxGasPrice.
 func (c *Call) checkTip(chain Chain) error {
@@ -86,7 +95,7 @@ func (c *Client) price(ctx context.Context, call Call, chain Chain, floor uint64
 	if call.Tip != nil {
 		return new(big.Int).Add(call.Tip, new(big.Int).SetUint64(chain.BaseFee))
 	}
-	return new(big.Int).SetUint64(max(min(c.suggestedPrice(ctx, chain), call.maxGasPrice()), floor))
+	return new(big.Int).SetUint64(max(min(c.suggestedPrice(ctx, chain), call.maxAskedPrice(chain)), floor))
 }
 
 // highestDemand returns the highest price that a refusal can make a request's draft pay. A penalty lifts the default limit to the
@@ -94,7 +103,7 @@ func (c *Client) price(ctx context.Context, call Call, chain Chain, floor uint64
 func (f *Future) highestDemand(n *Network, d *draft) uint64 {
 	o := f.copies.sent
 	if d.MaxGasPrice != 0 || o.Penalty == nil || o.Penalty.Cmp(n.MaxPenalty) > 0 {
-		return d.maxGasPrice()
+		return d.maxAskedPrice(d.chain)
 	}
 	var gas uint64
 	for _, other := range f.drafts {
@@ -103,7 +112,7 @@ func (f *Future) highestDemand(n *Network, d *draft) uint64 {
 		}
 	}
 	price := penalty.Least(n.rates().PriceToBuy(amountOf(o.Penalty), gas), uint256.Int{math.MaxUint64})
-	return max(DefaultMaxGasPrice, price.Uint64())
+	return max(d.maxAskedPrice(d.chain), price.Uint64())
 }
 
 // headerBaseFee returns the base fee that the chain's blocks show, to which a transaction's tip is added.

@@ -195,8 +195,8 @@ func TestRepricing(t *testing.T) {
 		"a suggestion is capped at the ceiling": {
 			flat(gwei), 4 * gwei, []Call{{MaxGasPrice: 2 * gwei}}, []error{nil}, []uint64{2 * gwei},
 		},
-		"no gateway gets over 1,000 gwei unasked": {
-			flat(gwei), 9000 * gwei, []Call{{}}, []error{nil}, []uint64{1000 * gwei},
+		"no gateway gets over 1,000 base fees unasked": {
+			flat(gwei), 9000 * gwei, []Call{{}}, []error{nil}, []uint64{1000 * baseFee},
 		},
 		"a refusal sets the price if there is no suggestion": {
 			flat(2 * gwei), 0, []Call{{}}, []error{nil}, []uint64{3 * gwei},
@@ -224,7 +224,7 @@ func TestRepricing(t *testing.T) {
 			[]error{nil, ErrUnderpriced, ErrNonceTooHigh}, []uint64{3 * gwei},
 		},
 		"a price above the default ceiling is not paid": {
-			flat(DefaultMaxGasPrice + 1), baseFee, []Call{{}}, []error{ErrUnderpriced}, nil,
+			flat(1000*baseFee + 1), baseFee, []Call{{}}, []error{ErrUnderpriced}, nil,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -249,6 +249,32 @@ func TestAGatewayThatLiesAboutPricesGetsAtMostAThousandBaseFees(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		m := &market{minimum: flat(baseFee), suggested: 9000 * baseFee}
 		if err := sendTogether(m.pipeline(t), Call{})[0]; err != nil {
+			t.Fatal(err)
+		}
+		if paid := m.pricesPaid()[0]; paid != 1000*baseFee {
+			t.Errorf("the call pays %d base fees", paid/baseFee)
+		}
+	})
+}
+
+// Guarantees: G15.
+func TestTheDefaultLimitFollowsTheBaseFee(t *testing.T) {
+	for base, want := range map[uint64]uint64{7: 100e9, 1e8: 100e9, 3e8: 300e9, 1e9: 1000e9, 1 << 63: 1000e9} {
+		if got := new(Call).maxAskedPrice(Chain{BaseFee: base}); got != want {
+			t.Errorf("at a base fee of %d wei, a call pays up to %d; want %d", base, got, want)
+		}
+	}
+}
+
+func TestAGatewayThatAlsoOverstatesTheBaseFeeGetsNoMore(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		m := &market{minimum: flat(baseFee), suggested: 9000 * baseFee}
+		p := m.pipeline(t)
+		told := network
+		told.Chains = slices.Clone(told.Chains)
+		told.Chains[0].BaseFee *= 10
+		p.client.network.Store(&told)
+		if err := sendTogether(p, Call{})[0]; err != nil {
 			t.Fatal(err)
 		}
 		knownbug.Expect(t, 4776, func() error {

@@ -49,7 +49,7 @@ type Call struct {
 	// repriced. A call without a Tip pays what the network suggests or demands. A tip above the minimum price buys a
 	// higher penalty, not a better position.
 	Tip *big.Int
-	// MaxGasPrice is the highest price per gas that the call pays, in wei. Zero means DefaultMaxGasPrice, unless a Tip
+	// MaxGasPrice is the highest price per gas that the call pays, in wei. Zero means what DefaultMaxGasPrice describes, unless a Tip
 	// or Options.Penalty needs more.
 	MaxGasPrice uint64
 }

@@ -112,7 +112,7 @@ func (c *Client) Quote(ctx context.Context, options Options, calls ...Call) (*Qu
 // offer sets a draft's price to what its call pays where space costs lowest, unless the call may not pay that.
 func (d *draft) offer(lowest *big.Int) error {
 	d.price = lowest
-	highest := new(big.Int).SetUint64(d.maxGasPrice())
+	highest := new(big.Int).SetUint64(d.maxAskedPrice(d.chain))
 	if d.Tip != nil {
 		d.price = highest.Add(d.Tip, highest.SetUint64(d.chain.BaseFee))
 	}

@@ -265,7 +265,7 @@ func TestARenewalPaysNoMoreThanItsOriginalForARememberedPenalty(t *testing.T) {
 
 func TestAWithdrawalPaysWhatIsDemandedUpToItsMaxGasPrice(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		for limit, want := range map[uint64]uint64{0: DefaultMaxGasPrice, 2000e9: 1500e9} {
+		for limit, want := range map[uint64]uint64{0: 1000 * baseFee, 2000e9: 1500e9} {
 			n := new(tinyNetwork)
 			c := clientOf(n.serve(t, nil))
 			chain := c.Network().Chains[0]

@@ -21,7 +21,7 @@ import (
 type cancelCmd struct {
 	Tx          signedTxs  `required:"" placeholder:"HEX" help:"The signed transactions, as send prints them or saves them with --out-txs."`
 	Key         string     `required:"" env:"KEELHAUL_PRIVATE_KEY" placeholder:"HEX" help:"Their sender's private key."`
-	MaxGasPrice gweiAmount `placeholder:"GWEI" help:"The highest gas price to pay (default: 1000)."`
+	MaxGasPrice gweiAmount `placeholder:"GWEI" help:"The highest gas price to pay (default: as in send, or 1000 to outbid an original)."`
 	JSON        bool       `help:"Print the result as JSON: {winner, originals, txs, fates, receipt}."`
 	nodeFlags
 }

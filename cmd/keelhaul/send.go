@@ -33,7 +33,7 @@ type sendCmd struct {
 	Tx     signedTxs       `xor:"to,value,data,gas,price,tip,bind,quote,out-txs" placeholder:"HEX" help:"Send transactions that are signed already."`
 
 	Tip         gweiAmount `xor:"tip" placeholder:"GWEI" help:"Pay exactly this on top of the base fee, which buys a higher penalty (default: what the network asks)."`
-	MaxGasPrice gweiAmount `xor:"price" placeholder:"GWEI" help:"The highest gas price to pay when a chain is congested (default: 1000)."`
+	MaxGasPrice gweiAmount `xor:"price" placeholder:"GWEI" help:"The highest gas price to pay when a chain is congested (default: 1000 base fees, but from 100 to 1000)."`
 	limitFlags
 	WaitFor     *client.ReceiptStage `enum:"committed,delivered" placeholder:"STAGE" help:"When the receipt comes: once the request is committed (the default), or once its legs are delivered to their chains too."`
 	MustSucceed bool                 `help:"Try the legs on the promised state first, and send nothing if one fails there."`

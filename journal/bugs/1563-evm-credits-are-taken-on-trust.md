@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** an independent check, by reading
-- **Kind:** attack
+- **Kind:** loss
 - **In short:** Whoever runs a chain can withdraw its users' ether, up to its cap if it has one.
 - **Known issue:** An EVM chain's credits, and any chain's fees, are taken on trust. So whoever runs a chain can withdraw its users' ether: at most
   its surety in all, and what the operator allows beyond it. The surety does not repay that. A chain that the operator has called its own has no cap.

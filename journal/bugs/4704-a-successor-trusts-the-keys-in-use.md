@@ -2,6 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** loss
+- **In short:** The thief of a signing key that was in use can take a successor's collateral.
 - **Known issue:** Unless `recover` gets `--fund`, the thief of a signing key that was still in use can take as much as a successor's first collateral, even after `retire-signer --stolen`. Before that order it can also leave the successor in debt (G39).
 - **Found by:** an independent review
 - **How it showed:** By reading. The plan names those keys.

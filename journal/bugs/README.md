@@ -1343,7 +1343,7 @@ The command removes the last four from a bug that is no longer open.
 | 4773 | [Through viem's transport, the repeat of a withdrawal never finds it, and calls it pruned](4773-a-withdrawal-is-called-pruned-through-viem.md) | fixed |
 | 4774 | [A payout that is repeated with its tag, but without its nonce, pays again](4774-a-payout-with-only-its-tag-pays-again.md) | fixed |
 | 4775 | [`replace` without calls signs a missed leg for another beneficiary and a lower penalty](4775-replace-drops-a-legs-cover.md) | fixed |
-| 4776 | [A gateway that lies about prices can charge 10,000 base fees](4776-a-gateway-can-charge-10000-base-fees.md) | open |
+| 4776 | [A gateway that lies about prices can charge 10,000 base fees](4776-a-gateway-can-charge-10000-base-fees.md) | partly fixed |
 | 4777 | [`replace` and `cancel` exit with 1 if they reach no gateway, although an earlier run has paid](4777-replace-exits-with-1-although-it-may-pay.md) | fixed |
 | 4778 | [A request that fails while it waits for its delivery loses its receipt](4778-a-failed-delivery-discards-its-receipt.md) | fixed |
 | 4780 | [Logs up to `pending` from a block beyond it are empty, and no error](4780-logs-beyond-pending.md) | fixed |

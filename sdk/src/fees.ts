@@ -5,8 +5,16 @@ import type { Gateways } from './gateways.js'
 import type { Rollup } from './network.js'
 import { feeChoices, randomBelow, tagOf } from './tags.js'
 
-/** The `maxGasPrice` of a call that sets none: 1,000 gwei. At that price a plain transfer costs 0.021 ether. */
+/** The highest default of a call's `maxGasPrice`: 1,000 gwei. At that price a plain transfer costs 0.021 ether. */
 export const defaultMaxGasPrice = 1_000_000_000_000n
+
+/**
+ * Returns the highest price that a call pays on a gateway's word. The default is 1,000 base fees, which is twice what a recipient in
+ * the highest demand costs, but from 100 to 1,000 gwei. No gateway can change a base fee that the client knows.
+ */
+export function maxAskedPrice({ maxGasPrice }: Pricing, { baseFee }: Rollup): bigint {
+  return maxGasPrice ?? max(100_000_000_000n, min(1000n * baseFee, defaultMaxGasPrice))
+}
 
 /**
  * How long the client follows a suggested price that is above the base fee. This bounds how long the client overpays
@@ -23,13 +31,13 @@ export type Pricing = {
    * @default what the network suggests or demands
    */
   tip?: bigint
-  /** The highest price per gas that the call pays, in wei. @default 1,000 gwei, or with a tip, no limit */
+  /** The highest price per gas that the call pays, in wei. @default 1,000 base fees, but from 100 to 1,000 gwei; with a tip, no limit */
   maxGasPrice?: bigint
 }
 
 /** Returns what a call offers for each gas where the network asks for a price. */
 export function offer({ tip, maxGasPrice }: Pricing, chain: Rollup, asked: bigint): bigint {
-  if (tip === undefined) return min(asked, maxGasPrice ?? defaultMaxGasPrice)
+  if (tip === undefined) return min(asked, maxAskedPrice({ maxGasPrice }, chain))
   const price = chain.baseFee + tip
   if (price > (maxGasPrice ?? price))
     throw new KeelhaulError('malformed', `malformed: with its tip a call pays ${price} wei a gas, over maxGasPrice`)

@@ -3,7 +3,7 @@ import { type Address, type Hex, type LocalAccount, parseTransaction } from 'vie
 import { max, min } from './amounts.js'
 import { bindBundle, withBindingGas } from './bundle.js'
 import { KeelhaulError } from './errors.js'
-import { defaultMaxGasPrice, type Fees, mayPay, type Pricing, uniqueFees } from './fees.js'
+import { type Fees, maxAskedPrice, mayPay, type Pricing, uniqueFees } from './fees.js'
 import { headerBaseFee, minGas } from './gas.js'
 import type { Gateways } from './gateways.js'
 import type { Network, Rollup } from './network.js'
@@ -123,10 +123,10 @@ export function penaltyPerWei(network: Network, { call, chain, gas }: Draft, isB
  * on that chain alone buy it, since the book asks that beside a chain's own ether.
  */
 export function highestDemand({ network, drafts, isBound, absolute: { penalty } }: DraftRequest, { call, chain }: Draft): bigint {
-  if (call.maxGasPrice !== undefined || !penalty || penalty > network.maxPenalty) return call.maxGasPrice ?? defaultMaxGasPrice
+  if (call.maxGasPrice !== undefined || !penalty || penalty > network.maxPenalty) return maxAskedPrice(call, chain)
   const onItsChain = drafts.filter((draft) => draft.chain.chainId === chain.chainId)
   const perWei = onItsChain.reduce((sum, draft) => sum + penaltyPerWei(network, draft, isBound), 0n)
-  return max(defaultMaxGasPrice, perWei && (penalty + perWei - 1n) / perWei)
+  return max(maxAskedPrice(call, chain), perWei && (penalty + perWei - 1n) / perWei)
 }
 
 /** Raises the drafts' prices evenly until their fees buy a penalty, as far as their calls allow. */

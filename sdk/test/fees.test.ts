@@ -1,7 +1,6 @@
 import './virtual-clock.js'
 import {
   type Call,
-  defaultMaxGasPrice,
   keelhaulActions,
   type Network,
   type Reason,
@@ -172,10 +171,10 @@ describe('repricing', () => {
       [{}, { maxGasPrice: gwei }, {}],
       [3n * gwei, 'underpriced', 'nonce_too_high'],
     ],
-    ['no gateway gets over 1,000 gwei unasked', new Market(flat(gwei), 9000n * gwei), [{}], [1000n * gwei]],
+    ['no gateway gets over 1,000 base fees unasked', new Market(flat(gwei), 9000n * gwei), [{}], [1000n * baseFee]],
     [
       'a price above the default ceiling is not paid',
-      new Market(flat(defaultMaxGasPrice + 1n), baseFee),
+      new Market(flat(1000n * baseFee + 1n), baseFee),
       [{}],
       ['underpriced'],
     ],
