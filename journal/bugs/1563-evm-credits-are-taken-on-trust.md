@@ -30,8 +30,11 @@
   | buys the penalties first, and withdraws before they are due | 200 | **200** | **200** |
 
   So a team that knows the rule loses nothing by it. With the lock, honest withdrawals of 300 wei also left no cover on sale, so anybody could close a chain for a fee.
-  And the operator, who states the balances, could name itself for an honest team's surety. To halve both the cap and the cover would end the third row, and was not
-  tried. It would still leave the victims unknown: a team can take the ether out of their balances in the state from which a removal reads them.
+  And the operator, who states the balances, could name itself for an honest team's surety.
+  [A third attempt](../half-the-surety.patch) adds to that: half of the surety is the cap, and only the other half is on sale. The users then got 500 in all three rows.
+  But if the team also takes the forged amount out of their balances, in the state from which a removal reads them, they got **350** in all three, and the team its surety back.
+  That state is also the true one of a chain whose users have paid the team through a contract, and the record cannot tell the two apart without executing the blocks.
+  So the team still takes the whole cap for nothing, and each honest chain would lose half of its cover. An operator who wants a lower cap can set one.
   On a chain that has brought its own ether, no forgery was needed. That is [bug 5000](5000-own-ether-withdraws-others-payouts.md), and fixed.
 - **Cost:** A script that adds the operator's own chain on a new host needs the flag.
 - **Test:** `TestAChainWithoutASuretyJoinsOnlyOnAHostOfTheOperators`. `TestAnEVMBlockWithoutTransactionsCreditsNobody` is expected to fail. `TestAChainGivesUpNoMoreThanItsSuretyWithoutTheOperator`

@@ -1,7 +1,7 @@
 # 4261. A team sees a cut before the leader does
 
 - **State:** partly fixed
-- **Kind:** attack
+- **Kind:** loss
 - **In short:** A team that learns of a cut before the leader does can take its surety's worth from the escrow.
 - **Known issue:** A team that learns of a cut between the sequencers and settlement within 300 ms, or otherwise than by the record before the next block,
   can still take its surety's worth from the escrow (G52).
