@@ -25,7 +25,7 @@ type userWithdrawCmd struct {
 	Wait   bool        `help:"Wait until the ether is in the ledger."`
 	JSON   bool        `help:"Print the result as JSON: {txHash, nonce, amount, credited, status, receipt}."`
 
-	MaxGasPrice gweiAmount `placeholder:"GWEI" help:"The highest gas price to pay (default: 1000)."`
+	MaxGasPrice gweiAmount `placeholder:"GWEI" help:"The highest gas price to pay (default: as in send)."`
 	nodeFlags
 }
 

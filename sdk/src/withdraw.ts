@@ -32,7 +32,7 @@ export type WithdrawOptions = {
   tag?: bigint
   /** Beside `tag`, the hash of that error's `txs[0]`. It tells that the withdrawal was made even once its chain is pruned or removed. */
   txHash?: Hash
-  /** The highest price per gas to pay, in wei. @default 1,000 gwei */
+  /** The highest price per gas to pay, in wei. @default as in a call */
   maxGasPrice?: bigint
 }
 
