@@ -2,14 +2,16 @@
 
 - **State:** partly fixed
 - **Kind:** loss
-- **Known issue:** If over about 25 sectors of one log record read as garbage on all disks but one, not always the same one, and its own bytes look as random, its block may be gone although each byte survives (G23).
+- **Known issue:** If over about 25 sectors of one log record of random bytes read as garbage on all disks but one, not always the same one, its block may be gone although each byte survives. That takes five or more such disks, or the loss of their `.sums` files too (G23).
 - **Found by:** the random damage that tests the fix of [bug 4618](4618-garbled-sectors-that-overlap.md)
 - **How it showed:** 2 of 50,000 seeds with up to three lost sectors in each copy were not mended. They were not traced. The test shows one cause, with 24 sectors.
-- **Cause:** Only the checksum tells which copy of such a sector is right. Each one multiplies the choices, and the search ends after a few thousand.
-- **Fix:** If the search fails, `store.Solve` treats the checksum's 32 bits as linear equations, which settle up to 30 choices. That is 30 sectors with two copies, and 15 with
-  three. Near that number the equations can have two solutions. The block's hash still decides. Beyond it the checksum has too few bits. Each sector then
-  comes from the copy with the commonest bytes, and the equations settle the 16 closest calls. That mends all of 60 records of transfers with 64 to 512 such sectors,
-  against none before. It cannot tell random call data from garbage, and may prefer garbage that repeats itself. Only the hashes of the transactions could tell those.
-  That was not tried, since it needs a parser for each kind of record that can start in the middle.
-- **Cost:** Up to 128 more checksums of a record that the search has not mended.
-- **Test:** `TestARecordOfTransactionsIsMendedIfHundredsOfItsSectorsEachSurviveOnce`, `TestABlockIsMendedIfDozensOfItsSectorsEachSurviveOnce` and `TestALogMendsARecordOfWhichDozensOfSectorsEachSurviveOnce` fail without the fix. `TestARecordIsMendedIfMoreOfItsSectorsSurviveOnceThanItsChecksumHasBits` is expected to fail.
+- **Cause:** Only the record's checksum told which copy of such a sector is right. Each one multiplies the choices, and 32 bits settle at most 30.
+- **Fix:** `store.Solve` treats the checksum's bits as linear equations, and beyond those prefers the copy with the commonest bytes. That mends transfers, but no random call data.
+  So a log now also stores the checksum of each 4 KiB of a record, in a `.sums` file beside its segment, and `store.Rescue` mends page by page. Opening an older log adds the file.
+  Of 40 random records with 64 sectors that each survive once, none was mended before. Now all are with two to seven disks, 36 with eight, and 30 with nine.
+  - *The transactions' hashes cannot judge.* A transaction can have 256 sectors, and a hash only confirms a whole guess. No search reaches 2^224 of those.
+- **What remains:** With *n* copies, a wrong choice has a page's checksum in about *n*^9 of 2^32 pages: one in 2,000 for five copies. The block's hash then refuses the result.
+  Finer checksums would end that, but each append and each start would have to compute them. The present ones were computed already.
+- **Cost:** A thousandth more disk, and one more small write for each sync of a large record, which is not synced itself. The sequencers' log has no such file. Release 6 ignores them.
+- **Test:** `TestARecordIsMendedIfMoreOfItsSectorsSurviveOnceThanItsChecksumHasBits`, `TestARecordOfTransactionsIsMendedIfHundredsOfItsSectorsEachSurviveOnce`, `TestABlockIsMendedIfDozensOfItsSectorsEachSurviveOnce` and
+  `TestALogMendsARecordOfWhichDozensOfSectorsEachSurviveOnce` fail without the fix. `TestARecordIsMendedIfEachSectorIsGarbledOnTenOfElevenDisks` is expected to fail.

@@ -22,6 +22,7 @@
 //     stall for fault tests. Package memfs is an FS that simulates power cuts.
 //   - log.go changes a Log, open.go opens it, read.go reads it, and sync.go makes it durable. segment.go has its files.
 //   - holes.go has the index that tells damage from a torn write, and lets a log keep the records beyond damage.
+//   - sums.go has the checksums of pages, by which a record is mended from many damaged copies.
 //   - start.go has the mark that tells the loss of the oldest files from pruning.
 //   - migrate.go rewrites the previous release's segments whose records refer to another log's files.
 //   - file.go reads and writes whole files, and dir.go makes, lists and removes directories durably.

@@ -146,7 +146,9 @@ func (l *Log) extendIndex(u unsyncedSegment) error {
 	l.mu.RLock()
 	entries := u.encodeIndex(u.indexed)[:(u.count+1-u.indexed)*indexEntryBytes]
 	previous := l.segments[max(0, slices.Index(l.segments, u.segment)-1)]
+	summed := withSums(u.records[min(max(u.indexed-1, 0), u.count):u.count])
 	l.mu.RUnlock()
+	l.writeSums(u.segment, summed)
 	if u.indexed <= 1 && previous != u.segment { // No later Sync comes back to that segment.
 		if err := l.syncIndex(previous); err != nil {
 			return err
@@ -254,11 +256,16 @@ func (l *Log) removeIndexes(segments []*segment) error {
 		return nil
 	}
 	for _, s := range segments {
-		if err := ignoreMissing(l.fsys.Remove(s.indexPath())); err != nil {
+		if err := s.removeSideFiles(l.fsys); err != nil {
 			return err
 		}
 	}
 	return l.fsys.SyncDir(l.dir)
+}
+
+// removeSideFiles removes the index and the sums of a segment, as far as it has those.
+func (s *segment) removeSideFiles(fsys FS) error {
+	return errors.Join(ignoreMissing(fsys.Remove(s.indexPath())), ignoreMissing(fsys.Remove(s.sumsPath())))
 }
 
 // Holes returns, in order, the records from First to Next-1 that are known to be missing or damaged. Only a log with

@@ -121,6 +121,9 @@ func (l *Log) cleanUp(dropped []*segment, indexes []string, holesEnd uint64) err
 	if err := l.migrate(); err != nil {
 		return err
 	}
+	if err := l.renewSums(); err != nil {
+		return err
+	}
 	return l.TruncateFrom(l.Next())
 }
 

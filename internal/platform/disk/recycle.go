@@ -104,7 +104,7 @@ func (s *recycledFiles) add(segments []*segment) error {
 		return err
 	}
 	for _, old := range segments {
-		if err := ignoreMissing(s.fsys.Remove(old.indexPath())); err != nil {
+		if err := old.removeSideFiles(s.fsys); err != nil {
 			return err
 		}
 	}

@@ -36,6 +36,8 @@ type Remains struct {
 	Sum, Seed uint32
 	// ToPage is the distance from the record's first byte to the start of a page on that disk, if Length is known.
 	ToPage uint16
+	// PageSums has the checksum of each whole 4 KiB of the record, if this disk has stored those. Any may be wrong.
+	PageSums []uint32
 }
 
 // Matches reports whether some bytes have the record's checksum.
@@ -44,6 +46,11 @@ func (r *Remains) Matches(record []byte) bool { return r.Mismatch(record) == 0 }
 // Mismatch returns the bits in which the CRC of some bytes differs from the record's.
 func (r *Remains) Mismatch(record []byte) uint32 {
 	return crc32.Update(r.Seed, castagnoli, record) ^ r.Sum
+}
+
+// After returns Remains with only the checksum, which matches what follows start in the record.
+func (r *Remains) After(start []byte) *Remains {
+	return &Remains{Sum: r.Sum, Seed: crc32.Update(r.Seed, castagnoli, start)}
 }
 
 // MayHaveLength reports whether the record can have had that length.
@@ -72,6 +79,7 @@ func (l *Log) Remains(number uint64) (r Remains) {
 		if header := r.Bytes[start-hole.start:]; int64(binary.LittleEndian.Uint32(header)) == length {
 			r.Length, r.Sum, r.Seed = int(length), binary.LittleEndian.Uint32(header[4:]), s.checksum(number)
 			r.ToPage = uint16(pageEnd(start+headerBytes) - start - headerBytes)
+			r.PageSums = l.readSums(s, &record{start: start, end: hole.end})
 		}
 	}
 	return r

@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"context"
 	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 // A record that is damaged on every disk is seldom damaged at the same bytes. So what is left of the copies can give it back.
@@ -14,6 +16,8 @@ const (
 	disputeGap = 64
 	// maxTries bounds the choices among the copies that are held against the checksum.
 	maxTries = 256
+	// maxFailedPages bounds the vain searches for a page, whose checksum may be damaged or missing.
+	maxFailedPages = 4
 )
 
 // Mend returns a damaged record, from its remains here and at the peers, or nil. Only a checksum of 32 bits vouches for the
@@ -43,7 +47,55 @@ func (l *Log) Mend(ctx context.Context, number uint64, peers []Peer) []byte {
 	if record := Combine(copies, own.Matches, int(own.ToPage)); record != nil {
 		return record
 	}
+	return Rescue(copies, &own)
+}
+
+// Rescue is for copies of own that Combine has not mended. Its result may only have the right checksum, as that of Solve.
+func Rescue(copies [][]byte, own *disk.Remains) []byte {
+	if len(own.PageSums) > 0 {
+		start, rests := mendPages(copies, own)
+		ofRest := own.After(start)
+		if rest := mendAnyhow(rests, ofRest.Mismatch, own.ToPage); rest != nil {
+			return slices.Concat(start, rest)
+		}
+	}
 	return Solve(copies, own.Mismatch, int(own.ToPage))
+}
+
+func mendAnyhow(copies [][]byte, mismatch func([]byte) uint32, toPage uint16) []byte {
+	if mended := Combine(copies, func(b []byte) bool { return mismatch(b) == 0 }, int(toPage)); mended != nil {
+		return mended
+	}
+	return Solve(copies, mismatch, int(toPage))
+}
+
+// mendPages mends each page that has a checksum by itself, which leaves few choices. It returns the record up to the first page that
+// is not mended, and the rest of each copy, with any later pages that are.
+func mendPages(copies [][]byte, own *disk.Remains) (start []byte, rests [][]byte) {
+	for _, c := range copies {
+		rests = append(rests, slices.Clone(c))
+	}
+	mended, failures := 0, 0
+	for i := 0; i < len(own.PageSums) && failures < maxFailedPages; i++ {
+		var pages [][]byte
+		for _, c := range rests {
+			pages = append(pages, c[i*pageBytes:][:pageBytes])
+		}
+		page := mendAnyhow(pages, func(page []byte) uint32 { return own.PageMismatch(i, page) }, own.ToPage)
+		if page == nil {
+			failures++
+		} else if failures == 0 {
+			mended += pageBytes
+		}
+		for _, damaged := range pages {
+			copy(damaged, page)
+		}
+	}
+	start = rests[0][:mended]
+	for i := range rests {
+		rests[i] = rests[i][mended:]
+	}
+	return start, rests
 }
 
 // Combine returns the record that matches, from damaged copies of one length, or nil. It lets the copies vote. A lost sector

@@ -162,9 +162,59 @@ func TestARecordOfTransactionsIsMendedIfHundredsOfItsSectorsEachSurviveOnce(t *t
 	}
 }
 
+// mendsRandomRecord reports whether a log mends a record of random bytes, of which each sector is garbled on all disks but one.
+func mendsRandomRecord(t *testing.T, seed byte, disks int) bool {
+	source := rand.NewChaCha8([32]byte{seed})
+	random, isOld := rand.New(source), seed%3 == 0
+	record := make([]byte, (64+random.IntN(200))*sectorBytes+random.IntN(sectorBytes))
+	must(source.Read(record))
+	keepers := make([]int, len(record)/sectorBytes) // of each sector that is damaged elsewhere
+	for i := range keepers {
+		keepers[i] = random.IntN(disks)
+	}
+	var logs []*Log
+	skew := random.IntN(sectorBytes)
+	for turn := range disks {
+		dir := t.TempDir()
+		l := must(Open(dir, disk.Options{}))
+		check(errors.Join(l.Append(make([]byte, skew+random.IntN(20)*sectorBytes)), l.Append(record), l.Append(record[1:]), l.Sync(), l.Close()))
+		if isOld { // An earlier release has written the log, and this one has opened it once.
+			check(os.Remove(must(filepath.Glob(filepath.Join(dir, "*.sums")))[0]))
+			check(must(Open(dir, disk.Options{})).Close())
+		}
+		path := must(filepath.Glob(filepath.Join(dir, "*.log")))[0]
+		file := must(os.ReadFile(path))
+		first := bytes.Index(file, record)/sectorBytes + 1
+		for i, keeper := range keepers[1:] {
+			if keeper != turn {
+				must(source.Read(file[(first+i)*sectorBytes:][:sectorBytes]))
+			}
+		}
+		check(os.WriteFile(path, file, 0o600))
+		l = must(Open(dir, disk.Options{}))
+		defer l.Close()
+		logs = append(logs, l)
+	}
+	var peers []Peer
+	for _, l := range logs[1:] {
+		peers = append(peers, peerOf(l))
+	}
+	return bytes.Equal(logs[0].Mend(t.Context(), 1, peers), record)
+}
+
+// Only the checksums of the record's pages can tell its bytes from garbage.
+// Guarantees: G23.
 func TestARecordIsMendedIfMoreOfItsSectorsSurviveOnceThanItsChecksumHasBits(t *testing.T) {
+	for seed := range byte(24) {
+		if disks := 2 + int(seed%4); !mendsRandomRecord(t, seed, disks) {
+			t.Errorf("seed %d: the record is gone, although each of its bytes is on one of %d disks", seed, disks)
+		}
+	}
+}
+
+func TestARecordIsMendedIfEachSectorIsGarbledOnTenOfElevenDisks(t *testing.T) {
 	knownbug.Expect(t, 4670, func() error {
-		if !mendsAlternatingDamage(0, 64, sectorBytes) {
+		if !mendsRandomRecord(t, 0, 11) {
 			return errors.New("the record is gone, although each of its bytes is on some disk")
 		}
 		return nil

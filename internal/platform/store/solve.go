@@ -53,6 +53,9 @@ func (o *odds) of(piece []byte) (sum float64) {
 func Solve(copies [][]byte, mismatch func([]byte) uint32, pageStarts ...int) []byte {
 	s := newSplicer(copies, nil)
 	isSettled := s.settle()
+	for _, start := range pageStarts {
+		unsettleRims(isSettled, start)
+	}
 	s.findGaps(isSettled)
 	o := oddsIn(copies)
 	for _, guesses := range []bool{false, true} {
@@ -60,6 +63,9 @@ func Solve(copies [][]byte, mismatch func([]byte) uint32, pageStarts ...int) []b
 			for _, size := range []int{pageBytes, sectorBytes} {
 				s.setCuts(edges, size)
 				record, swaps := s.swaps(o)
+				if !guesses && len(copies) > 2 && applyMeeting(record, swaps, mismatch) {
+					return record
+				}
 				if guesses != (len(swaps) > maxSwaps) {
 					continue
 				}
@@ -74,6 +80,18 @@ func Solve(copies [][]byte, mismatch func([]byte) uint32, pageStarts ...int) []b
 		}
 	}
 	return nil
+}
+
+// unsettleRims doubts the agreement that reaches only a few bytes into a sector. Two garbled ones may begin or end alike by chance.
+func unsettleRims(isSettled []bool, pageStart int) {
+	for edge := pageStart % sectorBytes; edge < len(isSettled); edge += sectorBytes {
+		if end := edge + leastAgreement; end <= len(isSettled) && !isSettled[end-1] {
+			clear(isSettled[edge:end])
+		}
+		if start := edge - leastAgreement; start >= 0 && !isSettled[start] {
+			clear(isSettled[start:edge])
+		}
+	}
 }
 
 // swaps returns a record with the likeliest choice for each sector of each gap, and all other choices.
@@ -114,12 +132,9 @@ func applySolution(record []byte, swaps []swap, mismatch func([]byte) uint32) bo
 	}
 	wrong := mismatch(record)
 	for i, s := range swaps {
-		before := slices.Clone(record[s.start:][:len(s.bytes)])
-		copy(record[s.start:], s.bytes)
-		if r := reduce(row{mismatch(record) ^ wrong, 1 << i}); r.flips != 0 {
+		if r := reduce(row{s.mismatchIn(record, mismatch) ^ wrong, 1 << i}); r.flips != 0 {
 			rows = append(rows, r)
 		}
-		copy(record[s.start:], before)
 	}
 	solution := reduce(row{flips: wrong})
 	for i, s := range swaps {
@@ -128,4 +143,69 @@ func applySolution(record []byte, swaps []swap, mismatch func([]byte) uint32) bo
 		}
 	}
 	return mismatch(record) == 0 // That also rules out two swaps of one sector.
+}
+
+// mismatchIn returns the mismatch that a record would have after the swap.
+func (s swap) mismatchIn(record []byte, mismatch func([]byte) uint32) uint32 {
+	before := slices.Clone(record[s.start:][:len(s.bytes)])
+	defer copy(record[s.start:], before)
+	copy(record[s.start:], s.bytes)
+	return mismatch(record)
+}
+
+// A page has few sectors, but many copies make more swaps of it than the equations settle well. They waste bits, since they do not know that
+// a sector takes only one swap. maxWays bounds the ways to choose, so that few of them have the right CRC by chance.
+const maxWays = 1 << 30
+
+// applyMeeting is applySolution for many swaps of few sectors. It lists the ways to choose for each half of the sectors, and looks for
+// two that together flip the wrong bits.
+func applyMeeting(record []byte, swaps []swap, mismatch func([]byte) uint32) bool {
+	var sectors [][]swap
+	for i, s := range swaps {
+		if i == 0 || s.start != swaps[i-1].start {
+			sectors = append(sectors, nil)
+		}
+		sectors[len(sectors)-1] = append(sectors[len(sectors)-1], s)
+	}
+	all, half := 1, 0
+	for _, sector := range sectors {
+		if all *= len(sector) + 1; all > maxWays {
+			return false
+		}
+	}
+	for count := 1; count*count < all; half++ {
+		count *= len(sectors[half]) + 1
+	}
+	wrong := mismatch(record)
+	// flipsOf returns the bits that each way flips. A way's index has a digit for each sector, from the lowest on, with 0 for no swap.
+	flipsOf := func(sectors [][]swap) []uint32 {
+		ways := []uint32{0}
+		for _, sector := range sectors {
+			earlier := ways
+			for _, s := range sector {
+				flips := s.mismatchIn(record, mismatch) ^ wrong
+				for _, way := range earlier {
+					ways = append(ways, way^flips)
+				}
+			}
+		}
+		return ways
+	}
+	first, wayOf := flipsOf(sectors[:half]), map[uint32]int{}
+	for way, flips := range flipsOf(sectors[half:]) {
+		wayOf[flips] = way * len(first)
+	}
+	for way, flips := range first {
+		if rest, isMet := wayOf[flips^wrong]; isMet {
+			way += rest
+			for _, sector := range sectors {
+				if digit := way % (len(sector) + 1); digit > 0 {
+					copy(record[sector[0].start:], sector[digit-1].bytes)
+				}
+				way /= len(sector) + 1
+			}
+			return true
+		}
+	}
+	return false
 }

@@ -191,7 +191,7 @@ func mendRecord(r *disk.Remains, others []Remains) []byte {
 		try([][]byte{own}, choices, more)
 	}
 	if record == nil {
-		record = store.Solve(likeliest, r.Mismatch, int(r.ToPage))
+		record = store.Rescue(likeliest, r)
 	}
 	return record
 }

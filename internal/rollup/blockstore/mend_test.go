@@ -131,7 +131,13 @@ func TestABlockIsMendedIfTwoDisksGarbleEveryOtherSector(t *testing.T) {
 //
 // Guarantees: G23.
 func TestABlockIsMendedIfDozensOfItsSectorsEachSurviveOnce(t *testing.T) {
-	const sector, sectors = 512, 24
+	for _, sectors := range []int{24, 31} {
+		checkMendsSectorsThatSurviveOnce(t, sectors)
+	}
+}
+
+func checkMendsSectorsThatSurviveOnce(t *testing.T, sectors int) {
+	const sector = 512
 	g, source := genesis.Default(time.UnixMilli(1_800_000_000_000)), rand.NewChaCha8([32]byte{})
 	id, records := randomBlock(g, source, 2)
 	losers := source.Uint64() // Each bit says which disk loses a sector.
