@@ -14,11 +14,12 @@ import (
 //
 // The sums only guide the mending of a record. So they are never synced, a failure to write them is ignored, and Open renews them.
 const (
-	sumsSuffix = ".sums"
+	// SumsSuffix follows the name of the segment file.
+	SumsSuffix = ".sums"
 	sumBytes   = 4
 )
 
-func (s *segment) sumsPath() string { return s.file.Name() + sumsSuffix }
+func (s *segment) sumsPath() string { return s.file.Name() + SumsSuffix }
 
 // sumsSpan returns where the sums of a record lie in their file.
 func (r *record) sumsSpan() (from, to int64) {
@@ -87,7 +88,7 @@ func (l *Log) readSums(s *segment, r *record) (sums []uint32) {
 
 // renewSums writes the sums that a crash or an earlier release has left out, and removes the files that have no segment.
 func (l *Log) renewSums() error {
-	paths, err := ListOn(l.fsys, l.dir, sumsSuffix)
+	paths, err := ListOn(l.fsys, l.dir, SumsSuffix)
 	for _, path := range paths {
 		if err == nil && !slices.ContainsFunc(l.segments, func(s *segment) bool { return s.sumsPath() == path }) {
 			err = ignoreMissing(l.fsys.Remove(path))

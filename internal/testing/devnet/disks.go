@@ -117,7 +117,10 @@ func filesUnder(dir string) (files []file) {
 
 func isRecycled(f file) bool { return filepath.Ext(f.path) == disk.RecycledSuffix }
 
-func isIndex(f file) bool { return filepath.Ext(f.path) == disk.IndexSuffix }
+// isIndex reports whether a file only describes a segment of a log.
+func isIndex(f file) bool {
+	return filepath.Ext(f.path) == disk.IndexSuffix || filepath.Ext(f.path) == disk.SumsSuffix
+}
 
 // clone copies the directory from to the directory to. Files that can no longer change are shared, as hard links.
 func clone(from, to string) error {
@@ -187,7 +190,7 @@ func usedLength(f *os.File, size int64) (int64, error) {
 }
 
 // corruptNewest flips bytes in the middle of the most recently changed file that holds data. It does nothing if there
-// is no such file, as on a gateway. It passes over a log's index, whose loss would cost nothing.
+// is no such file. It passes over a log's index, whose loss would cost nothing.
 func corruptNewest(dir string) error {
 	for _, f := range slices.DeleteFunc(slices.DeleteFunc(filesUnder(dir), isRecycled), isIndex) {
 		if flipped, err := flipMiddle(f); flipped || err != nil {

@@ -103,6 +103,7 @@ func TestCorruptHitsALogRecordAndNotTheOldBytesOfARecycledFile(t *testing.T) {
 		),
 	)
 	writeAged(t, filepath.Join(dir, "checkpoint"+disk.RecycledSuffix), data, -time.Hour)
+	writeAged(t, filepath.Join(dir, "1.log"+disk.SumsSuffix), data, -time.Hour)
 
 	check(t, corruptNewest(dir))
 	log, err = disk.Open(dir, options)
