@@ -13,4 +13,4 @@
   under the fund, also in a further successor. The order names no lower amount, since the operator could then end any honest claim at will.
 - **Cost:** A recovery in the middle of a change of keys needs one more flag. After the order, a thief can use up the fund, and the key's honest holders then get nothing.
 - **Test:** `TestNoSuccessorTrustsAReplacedKeyUnasked` uses the new flag, and so was not run without the fix. `TestALaterOrderPutsAPredecessorsKeyUnderTheFund` and the next two
-  fail without the new rule. `TestAThiefOfAKeyInUseTakesNothingFromASuccessor` is expected to fail.
+  fail without the new rule, and `TestASuccessorsOperatorCanCallAnOldKeyStolen` runs the command on real processes. `TestAThiefOfAKeyInUseTakesNothingFromASuccessor` is expected to fail.
