@@ -63,5 +63,22 @@ up to 29 refusals, and release 5 in 4 of 13, with one or two. On quiet cores it 
 runs on overloaded cores, which differed only in the allowance, had 47 refusals with 300 ms and 10 with 1 s. That is thin
 evidence for the cause, but it all points one way, so the second is back.
 
-One design would be exact and refuse nothing: the leader closes a block only once every gateway has sent what arrived before
-the cut-off. It lets one slow gateway move every cut-off, and was not built.
+## Holding the cut-off for the gateways
+
+One design is exact and refuses nothing: the leader closes a block only once every gateway has sent what arrived before the cut-off.
+[A patch](holding-the-cut-off.patch) builds it, with the script that measured it. Each gateway answers a heartbeat with the arrival of its oldest
+unanswered request that names `maxBlocksAhead`, and the leader puts all cut-offs off by the oldest such time, up to 1 s.
+
+On a real network on three cores, one gateway got about 180 requests for the next block only, 250 to 50 ms before six cut-offs. A pause lasted 1.5 s,
+and began among them. Each column is one run, and no request was refused in either.
+
+| fault | in a later block: today | with the patch | block shown after its time: today | with the patch |
+| --- | --- | --- | --- | --- |
+| none | 0 of 181 | 0 of 175 | 29 to 75 ms | 29 to 62 ms |
+| the leader is paused | 9 of 181 | 0 of 172 | 49 to 84 ms | 40 to 92 ms |
+| the other gateway is paused | 0 of 181 | 0 of 181 | 40 to 81 ms | **716 to 769 ms** |
+
+It works, and is not applied. The leader cannot tell a silent gateway that holds a request from one that holds none, so the fault of one gateway,
+which today harms only its own clients, delays every user's blocks. A hold within the cut-off margin would delay none, but is an allowance of
+under 300 ms with a refusal after it, which failed above. The patch also promises into blocks that are due, and was not tried in the simulation,
+with wrong clocks, with gateways of release 6, or on an EVM chain.

@@ -25,7 +25,9 @@
 - **An allowance that grows only in a failover** cannot end it. Requests are as late behind a leader that is merely slow, before any
   failover. With 300 ms, a leader that became 80 ms distant refused 11 of 49,842 requests in four such faults, and with 1 s none of about as many.
   Behind one that is stopped 90% of the time, they wait for most of a second. G58 allows no refusal there.
-- **Still open:** No node can count from the client's call, since a late call and a slow link give it the same bytes at the same time. That
-  says nothing of the arrival at the gateway. To count from there and refuse nothing, the leader must close a block only once each gateway has sent
-  what came before the cut-off. That was not built: it changes the path of every request, and must bound the wait for a slow gateway, after
-  which G58 and G49 conflict again. The last case of `TestARequestThatIsNotHeldCountsFromItsArrival` is expected to fail.
+- **Attempt:** [A patch](../holding-the-cut-off.patch) drops the allowance, and has the leader keep a block open, for at most 1 s, until each gateway
+  has said that its earlier requests are answered. It ends the wrong answer, but one silent gateway then makes the blocks 0.7 s late for
+  everybody, so it is not applied. [The numbers](../limits-by-any-clock.md#holding-the-cut-off-for-the-gateways) are with the decision.
+- **Still open:** No node can count from the client's call, since a late call and a slow link give it the same bytes at the same time. To count from the
+  arrival at the gateway, either the request is refused or the block waits for it. The last case of `TestARequestThatIsNotHeldCountsFromItsArrival`
+  is expected to fail.
