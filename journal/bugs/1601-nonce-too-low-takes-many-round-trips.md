@@ -1,17 +1,18 @@
 # 1601. A wallet's "nonce too low" takes about ten round trips to its chain
 
-- **State:** open
+- **State:** partly fixed
 - **Found by:** the simulation of whole nodes, once its judge was strict
 - **Kind:** missed answer
-- **Known issue:** A wallet's "nonce too low" takes about ten round trips to its chain.
+- **Known issue:** A wallet's "nonce too low" takes two round trips to its chain, and more while legs are on their way there.
+- **No test:** What is left stays within the half second that the simulation allows, on the script that showed the bug.
 - **How it showed:** On a healthy network with a chain 25 ms away, the refusal took 0.5 s, in about one seed of 70. The
   judge had started a new clock after each refusal for a nonce. It now times one wait, until the promise.
-- **Cause:** The gateway first rules out that the same transaction was paid. It puts its questions to the chain one
+- **Cause:** The gateway first rules out that the same transaction was paid. It put its questions to the chain one
   after another.
-- **Fix:** None. One method of the chain could answer them all. The judge allows 12 round trips and 100 ms for that
-  refusal, and counts it. It counts as bug 13 the 3 s for which a wallet's next transaction waits after a broken
-  promise. Leaving out one question and asking two at once was tried. With a chain 40 ms away the wallet still waited
-  530 ms, so that was dropped.
-- **Test:** `TestAWalletWithAStaleNonceIsServedWithinHalfASecond` is expected to fail.
-- **What remains:** `eth_sendRawTransaction` with a spent nonce is refused only after about ten round trips between the
-  gateway and the chain.
+- **Fix:** Once the chain has said that it lacks the transaction, the other four questions go at once. The receipt and the latest payment tell only
+  of old blocks, so they need not wait for the legs on their way, and the chain itself checks that it has those before it denies the hash.
+  Leaving out one question and asking two at once had not been enough: with a chain 40 ms away, the wallet still waited 530 ms.
+- **Cost:** Such a check has up to four reads under way in place of one, and a few more in all if the legs are late. While a chain's standby is silent, it can then take 250 ms longer.
+- **Test:** `TestAWalletWithAStaleNonceIsServedWithinHalfASecond`, which fails without the fix.
+- **Still open:** One method of the chain could answer all questions in one round trip. The judge of other stories still allows 12 round trips and
+  100 ms for that refusal, and counts it: too few seeds were played to take that out.

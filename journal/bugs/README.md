@@ -796,7 +796,7 @@ The command removes the last four from a bug that is no longer open.
 | 1598 | [A failed read of the record ended a seed as passed](1598-a-failed-read-passed-a-seed.md) | fixed |
 | 1599 | [A final block that no disk has is gone](1599-what-no-disk-has-is-gone.md) | limit |
 | 1600 | [A sender is refused until finality, although its legs land](1600-a-sender-is-refused-though-its-legs-land.md) | fixed |
-| 1601 | [A wallet's "nonce too low" takes about ten round trips to its chain](1601-nonce-too-low-takes-many-round-trips.md) | open |
+| 1601 | [A wallet's "nonce too low" takes about ten round trips to its chain](1601-nonce-too-low-takes-many-round-trips.md) | partly fixed |
 | 1602 | [A network that is ready and has served may refuse again for seconds](1602-a-settled-network-still-refuses.md) | open |
 | 1603 | [The schedule `changes` is judged more loosely than the guarantees say](1603-the-schedule-changes-is-judged-loosely.md) | fixed |
 | 1604 | [The load generator takes back the nonces of a doomed bundle at once](1604-the-load-generator-repairs-nonces-at-once.md) | fixed |

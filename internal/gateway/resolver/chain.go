@@ -81,7 +81,10 @@ func (c chain) deliveredLegBlock(ctx context.Context, hash common.Hash) (promise
 	if err != nil {
 		return 0, err
 	}
-	block, position := hexutil.Uint64(end.Block), hexutil.Uint64(end.Next)
+	return c.legBlockOnceReached(ctx, hash, hexutil.Uint64(end.Block), hexutil.Uint64(end.Next))
+}
+
+func (c chain) legBlockOnceReached(ctx context.Context, hash common.Hash, block, position hexutil.Uint64) (_ promise.BlockNumber, err error) {
 	poll(ctx, func() (isReached bool) {
 		err = c.read(ctx, &isReached, "keelhaul_hasReached", block, position)
 		return isReached || err != nil
@@ -90,6 +93,33 @@ func (c chain) deliveredLegBlock(ctx context.Context, hash common.Hash) (promise
 		return 0, err
 	}
 	return c.legBlock(ctx, hash, block, position) // A standby may answer next, and must have come as far.
+}
+
+// promptLegBlock is deliveredLegBlock for a payment that waits. It saves a round trip if the legs have arrived, and costs a read if not.
+func (c chain) promptLegBlock(ctx context.Context, hash common.Hash) (found promise.BlockNumber, err error) {
+	end, err := c.sequencers.CommitCursor(ctx, c.index)
+	if err != nil {
+		return 0, err
+	}
+	block, position := hexutil.Uint64(end.Block), hexutil.Uint64(end.Next)
+	var isReached bool
+	var errOfFound error
+	InParallel(ctx, 2, func(ctx context.Context, question int) {
+		if question == 0 {
+			err = c.read(ctx, &isReached, "keelhaul_hasReached", block, position)
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, sourceTimeout/2) // After a node's refusal, the read would wait for a silent twin.
+		defer cancel()
+		found, errOfFound = c.legBlock(ctx, hash, block, position)
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case isReached && errOfFound == nil:
+		return found, nil
+	}
+	return c.legBlockOnceReached(ctx, hash, block, position)
 }
 
 // receiptBlock returns the shown or pruned block that has a transaction, or 0.
@@ -165,17 +195,49 @@ func (c chain) provenFateOfLeg(ctx context.Context, hash common.Hash, block prom
 // fateOf returns the fate of a transaction whose promise is not at hand, if it has any.
 func (c chain) fateOf(ctx context.Context, tx *ethtx.Tx, mayBeOnItsWay bool) (Fate, error) {
 	block, err := c.legBlock(ctx, tx.Hash)
-	if err == nil && block == 0 && mayBeOnItsWay {
-		block, err = c.deliveredLegBlock(ctx, tx.Hash)
+	if err != nil {
+		return c.orLatestPayment(ctx, tx, Unknown, err)
 	}
-	fate := Unknown
-	if err == nil { // Block 0 is always shown. The receipt then decides, which geth has for longer than the index.
-		fate, err = c.provenFateOfLeg(ctx, tx.Hash, block)
+	if block == 0 {
+		// The receipt, which geth has for longer than the index, and the latest payment tell only of old blocks. So they need
+		// not wait for the legs that are on their way.
+		var old, latest Fate
+		var errOfOld, errOfLatest error
+		asking, stop := context.WithCancel(ctx)
+		defer stop()
+		InParallel(asking, 3, func(ctx context.Context, question int) {
+			switch {
+			case question == 0:
+				old, _, errOfOld = c.fateOfLeg(ctx, tx.Hash, 0)
+			case question == 1:
+				latest, errOfLatest = c.orLatestPayment(ctx, tx, Absent, nil)
+			case mayBeOnItsWay:
+				if block, err = c.promptLegBlock(ctx, tx.Hash); block > 0 || err != nil {
+					stop()
+				}
+			}
+		})
+		switch {
+		case err != nil:
+			return c.orLatestPayment(ctx, tx, Unknown, err)
+		case block > 0:
+		case latest != Absent && (old == Absent || refusal.IsForgotten(errOfOld)):
+			return latest, errOfLatest
+		default:
+			return old, errOfOld
+		}
 	}
+	fate, err := c.provenFateOfLeg(ctx, tx.Hash, block)
+	return c.orLatestPayment(ctx, tx, fate, err)
+}
+
+// orLatestPayment corrects a fate that is Absent or forgotten, if the transaction is its sender's latest payment. The chain
+// knows that however old the block is.
+func (c chain) orLatestPayment(ctx context.Context, tx *ethtx.Tx, fate Fate, err error) (Fate, error) {
 	if fate != Absent && !refusal.IsForgotten(err) {
 		return fate, err
 	}
-	var isLatest bool // The chain knows this however old the block is.
+	var isLatest bool
 	doubt := c.read(ctx, &isLatest, "keelhaul_isLatestPayment", tx.From, tx.Hash, hexutil.Uint64(tx.Nonce))
 	if doubt != nil {
 		return Unknown, doubt

@@ -145,7 +145,7 @@ func TestANetworkThatHasSettledServesWithinHalfASecond(t *testing.T) {
 }
 
 func TestAWalletWithAStaleNonceIsServedWithinHalfASecond(t *testing.T) {
-	knownbug.Expect(t, 1601, playPinned(t, slowNonceCheck))
+	passPinned(t, slowNonceCheck, 4, "answer: nonce_too_low")
 }
 
 // Guarantees: G26, G29.
