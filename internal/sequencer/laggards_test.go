@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -25,6 +26,8 @@ type slowFollower struct {
 	mibPerSecond int
 	waiting      []envelope
 	busyUntil    time.Time
+	// It takes nothing for the time stall in each stallEvery.
+	stall, stallEvery time.Duration
 }
 
 // newSurge returns a cluster with a slow follower for each pace, in MiB a second.
@@ -73,7 +76,8 @@ func (s *surge) step() {
 		if f.busyUntil.Before(s.now) {
 			f.busyUntil = s.now
 		}
-		for len(f.waiting) > 0 && f.busyUntil.Sub(s.now) < 2*clusterStep {
+		isStalled := f.stall > 0 && time.Duration(s.now.UnixNano())%f.stallEvery < f.stall
+		for !isStalled && len(f.waiting) > 0 && f.busyUntil.Sub(s.now) < 2*clusterStep {
 			sent := f.waiting[0]
 			f.waiting = f.waiting[1:]
 			f.Receive(s.now, sent.from, sent.message)
@@ -164,5 +168,51 @@ func TestNoRequestWaitsForAFollowerInVain(t *testing.T) {
 				t.Errorf("the leader took %.0f%% of the load", 100*got)
 			}
 		})
+	}
+}
+
+// On real links acknowledgements come in bursts, and a host holds its follower up now and then.
+//
+// Guarantees: G17.
+func TestAFailoverIsQuickIfASlowFollowersPaceIsUneven(t *testing.T) {
+	for _, c := range []struct {
+		pace         int // its mean, in MiB a second
+		stall, every time.Duration
+	}{
+		{31, 100 * time.Millisecond, 900 * time.Millisecond},
+		{35, 300 * time.Millisecond, 800 * time.Millisecond},
+		{40, 700 * time.Millisecond, 2300 * time.Millisecond},
+		{48, 600 * time.Millisecond, 1100 * time.Millisecond},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := newSurge(t, []string{"a", "b", "c"}, int(time.Duration(c.pace)*c.every/(c.every-c.stall)))
+			s.slow[0].stall, s.slow[0].stallEvery = c.stall, c.every
+			if got := s.offer(28, 2*time.Second); got < 1 {
+				t.Errorf("the leader took %.0f%% of the full load", 100*got)
+			}
+			got := 100 * s.offer(100, 8*time.Second)
+			gap := s.failOver()
+			t.Logf("the leader took %.0f MiB/s, and the failover %v", got, gap)
+			if gap > 3*time.Second || got < 0.9*float64(c.pace) {
+				t.Fail()
+			}
+		})
+	}
+}
+
+// Guarantees: G58.
+func TestASurgeDoesNotWaitForAFollowerThatHasStopped(t *testing.T) {
+	for name, stop := range map[string]func(*surge){
+		"killed": func(s *surge) { s.kill(s.slow[0].replica); s.slow[0].busyUntil = s.now.Add(time.Hour) },
+		"hung":   func(s *surge) { s.slow[0].busyUntil = s.now.Add(time.Hour) },
+	} {
+		for _, after := range []time.Duration{1100 * time.Millisecond, 1400 * time.Millisecond} {
+			s := newSurge(t, []string{"a", "b", "c"}, 200)
+			s.offer(70, after)
+			stop(s)
+			if got := s.offer(70, 2*time.Second); got < 1 {
+				t.Errorf("%s after %v: the leader took %.0f%% of the load", name, after, 100*got)
+			}
+		}
 	}
 }

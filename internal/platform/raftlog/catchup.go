@@ -58,7 +58,7 @@ func (r *Replica) tryStartCatchUp(m *pb.Message) bool {
 	p.catchUp = &catchUp{term: m.GetTerm(), next: matched + 1, ackedAt: r.now}
 	// On a slow link, copies of what is under way would hold up the next entries until those counted as lost, again and again.
 	// But what was sent to a follower that acknowledges nothing is probably lost.
-	if c := p.catchUp; p.pace.rates[1] > 0 && p.sent.Term == c.term && p.sent.Index > matched {
+	if c := p.catchUp; p.pace.rate > 0 && p.sent.Term == c.term && p.sent.Index > matched {
 		c.next, c.unacked = p.sent.Index+1, []uint64{p.sent.Index}
 	}
 	return true
