@@ -67,6 +67,7 @@ func (s *Sequencer) status() (ready bool, extra map[string]any) {
 		"chains":        chains,
 		"replicas":      s.Replica.List(),
 		"earlierRules":  s.book.Rules() < admission.LatestRules,
+		"intact":        s.Replica.IsTrustedOrIntact(),
 		"unheard":       s.Replica.Contact().Unheard,
 		"slow":          s.Replica.Slowness(),
 		"signer":        *s.key.Address(),

@@ -53,3 +53,7 @@ In the runs with a restart, the load is 100,000 for 30 s. A follower is killed, 
 One failed call of `/status` makes a node count as down until it is ready again, which would explain it. We did not confirm that.
 
 The fixes of bugs 4511 and 4702 were not tried: no run had a slow disk or an override. Bug 4860's stall did not show: a slow follower went on at about the pace of its link.
+
+## After the second fix
+
+**The questions**, which need a surge and a link that fills: with the averaged pace, is the gap under 3 s at 35 to 48 MiB/s, and is all of the full load served? Does the audit now fail a longer gap?

@@ -35,6 +35,9 @@ func (r *Replica) Current() bool {
 	return r.CaughtUp() && !r.behind() && keepsUp
 }
 
+// IsTrustedOrIntact reports whether the replica can be part of a majority that elects a leader, however far behind it is.
+func (r *Replica) IsTrustedOrIntact() bool { return r.trusted || r.isIntact }
+
 // isNear reports whether a peer's disk lacks only a few of the entries that this replica has applied.
 func (r *Replica) isNear(p *peer) bool { return p.durable.Index+maxLagEntries >= r.applied.Index }
 

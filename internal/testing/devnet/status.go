@@ -31,7 +31,7 @@ const (
 	pollInterval   = 50 * time.Millisecond
 )
 
-// A Status is a node's answer to /status. Leader, Epoch, Outstanding and Chains are set for sequencers,
+// A Status is a node's answer to /status. Leader, Intact, Epoch, Outstanding and Chains are set for sequencers,
 // SettlementBlock and Digest for oracles, and Sealed and Final for chains.
 type Status struct {
 	Name            string
@@ -39,6 +39,7 @@ type Status struct {
 	Role            config.Role
 	Ready           bool
 	Leader          bool
+	Intact          bool // or trusted
 	Epoch           uint64
 	Outstanding     uint64
 	SettlementBlock uint64
@@ -53,6 +54,13 @@ type Status struct {
 
 // Status asks the node for its /status.
 func (node Node) Status(ctx context.Context) (Status, error) { return statusAt(ctx, node.URL) }
+
+// StatusWithin is Status for a node that may take that long to answer.
+func (node Node) StatusWithin(ctx context.Context, timeout time.Duration) (s Status, err error) {
+	client := &http.Client{Timeout: timeout, Transport: loopbackClient.Transport}
+	err = clientJSON(ctx, client, node.URL+"/status", nil, &s)
+	return s, err
+}
 
 // Ready returns nil if the node's /readyz answers 200.
 func (node Node) Ready(ctx context.Context) error { return httpJSON(ctx, node.URL+"/readyz", nil, nil) }
@@ -69,6 +77,10 @@ var loopbackClient = &http.Client{Timeout: requestTimeout, Transport: &http.Tran
 // httpJSON posts body to url as JSON, or gets url if body is nil. It decodes the answer into result, unless result is
 // nil.
 func httpJSON(ctx context.Context, url string, body, result any) error {
+	return clientJSON(ctx, loopbackClient, url, body, result)
+}
+
+func clientJSON(ctx context.Context, client *http.Client, url string, body, result any) error {
 	method := http.MethodGet
 	payload := []byte(nil)
 	if body != nil {
@@ -80,7 +92,7 @@ func httpJSON(ctx context.Context, url string, body, result any) error {
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := loopbackClient.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return err
 	}

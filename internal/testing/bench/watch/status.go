@@ -2,8 +2,10 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"reflect"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -14,15 +16,23 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 )
 
-const statusInterval = 250 * time.Millisecond
+const (
+	statusInterval = 250 * time.Millisecond
+	// longestSilence is the time without any answer after which a node is down. It is less than the gap that G17 allows.
+	longestSilence = 2 * time.Second
+	// statusTimeout is how late an answer still counts, such as one from behind a full link.
+	statusTimeout = 10 * time.Second
+)
 
 // health holds what decides whether a node counts as up. A node that has been ready stays up for as long as it answers.
-// A replica may report that it is not ready only because it has no leader, and that is exactly the delay that the audit
-// must not excuse.
+// A replica may report that it is not ready only because it has no leader, or is behind, and that is exactly the delay that
+// the audit must not excuse.
 type health struct {
-	up      bool // the node has been ready since it last started or failed to answer
+	up      bool // the node answers, and has been fit to serve since it last started or fell silent
 	faults  int  // the number of this run's faults that are in force on the node
 	stalled bool // the node's disk is stalled by a fault, whoever injected it
+
+	upPID int // the last process that was up
 }
 
 func (h health) isHealthy() bool { return h.up && h.faults == 0 && !h.stalled }
@@ -32,13 +42,15 @@ func (w *Watcher) Poll(ctx context.Context) {
 	var pollers sync.WaitGroup
 	for i, node := range w.nodes {
 		// The nodes take turns. Dozens that answered at the same moment would take every core from the requests.
-		poll := func(period time.Duration, do func()) {
-			time.Sleep(period * time.Duration(i) / time.Duration(len(w.nodes)))
-			every(ctx, period, do)
-		}
-		var last devnet.Status
-		pollers.Go(func() { poll(statusInterval, func() { last = w.pollStatus(ctx, node, last) }) })
-		pollers.Go(func() { poll(usageInterval, func() { w.pollUsage(ctx, node) }) })
+		awaitTurn := func(period time.Duration) { time.Sleep(period * time.Duration(i) / time.Duration(len(w.nodes))) }
+		pollers.Go(func() {
+			awaitTurn(statusInterval)
+			w.followStatus(ctx, node, func() (devnet.Status, error) { return node.StatusWithin(ctx, statusTimeout) })
+		})
+		pollers.Go(func() {
+			awaitTurn(usageInterval)
+			every(ctx, usageInterval, func() { w.pollUsage(ctx, node) })
+		})
 	}
 	every(ctx, statusInterval, func() {
 		if now := w.now(); w.outage(now) {
@@ -59,15 +71,72 @@ func (w *Watcher) Faulted(nodes []string, change int) {
 	}
 }
 
-// pollStatus updates a node's health, records a new oracle digest or a new leader, and returns the node's status.
-func (w *Watcher) pollStatus(ctx context.Context, node devnet.Node, last devnet.Status) devnet.Status {
-	status, err := node.Status(ctx)
+// followStatus asks for a node's status until ctx ends. No call waits for the one before it, so a node whose answers are
+// only late is heard as often as any other. One failed call says nothing, unless no process listens.
+func (w *Watcher) followStatus(ctx context.Context, node devnet.Node, ask func() (devnet.Status, error)) {
+	type answer struct {
+		call   int
+		status devnet.Status
+		err    error
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	answers := make(chan answer)
+	ticker, silence := time.NewTicker(statusInterval), time.NewTimer(longestSilence)
+	defer ticker.Stop()
+	defer silence.Stop()
+	var last devnet.Status
+	for made, newest := 0, 0; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			made++
+			a := answer{call: made}
+			calls.Go(func() {
+				a.status, a.err = ask()
+				select {
+				case answers <- a:
+				case <-ctx.Done():
+				}
+			})
+		case <-silence.C:
+			w.noteDown(node)
+		case a := <-answers:
+			switch {
+			case a.call < newest: // It was overtaken.
+			case a.err == nil:
+				w.noteStatus(node, a.status, last)
+				newest, last = a.call, a.status
+				silence.Reset(longestSilence)
+			case errors.Is(a.err, syscall.ECONNREFUSED):
+				w.noteDown(node)
+				newest = a.call
+			}
+		}
+	}
+}
+
+func (w *Watcher) noteDown(node devnet.Node) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	h := w.health[node.Name]
-	// A quick restart can fall between two polls, or within one slow poll. Only the PID then shows it.
-	stillUp := h.up && status.PID == last.PID
-	h.up = err == nil && (stillUp || status.Ready)
+	h.up, h.stalled = false, false
+	w.health[node.Name] = h
+}
+
+// noteStatus updates a node's health, and records a new oracle digest or a new leader.
+func (w *Watcher) noteStatus(node devnet.Node, status, last devnet.Status) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	h := w.health[node.Name]
+	// A quick restart can fall between two polls. Only the PID then shows it.
+	isSameProcess := status.PID == h.upPID
+	// G17 holds although a failover needs a sequencer that is behind, after a silence or after a restart beside a majority.
+	isOnlyBehind := node.Role == config.Sequencer && (isSameProcess || status.Intact && w.hasMajorityWithout(node))
+	if h.up = status.Ready || h.up && isSameProcess || isOnlyBehind; h.up {
+		h.upPID = status.PID
+	}
 	h.stalled = status.StallInjected
 	w.health[node.Name] = h
 	observation := history.Observation{At: w.now(), Node: node.Name}
@@ -84,7 +153,21 @@ func (w *Watcher) pollStatus(ctx context.Context, node devnet.Node, last devnet.
 		observation.Number = status.Epoch
 		w.out.Observations.Add(&observation)
 	}
-	return status
+}
+
+// hasMajorityWithout reports whether the other healthy nodes of a node's role are a majority. The caller holds w.mu.
+func (w *Watcher) hasMajorityWithout(node devnet.Node) bool {
+	all, up := 0, 0
+	for _, other := range w.nodes {
+		if other.Role != node.Role {
+			continue
+		}
+		all++
+		if other.Name != node.Name && w.health[other.Name].isHealthy() {
+			up++
+		}
+	}
+	return 2*up > all
 }
 
 // outage reports whether a role that promises depend on lacks the nodes that it needs. Promises need a majority of the
