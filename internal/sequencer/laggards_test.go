@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/load"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 const mib = 1 << 20
@@ -26,8 +27,9 @@ type slowFollower struct {
 	mibPerSecond int
 	waiting      []envelope
 	busyUntil    time.Time
-	// It takes nothing for the time stall in each stallEvery.
+	// It takes nothing for the time stall in each stallEvery, from stallsFrom on.
 	stall, stallEvery time.Duration
+	stallsFrom        time.Time
 }
 
 // newSurge returns a cluster with a slow follower for each pace, in MiB a second.
@@ -76,7 +78,7 @@ func (s *surge) step() {
 		if f.busyUntil.Before(s.now) {
 			f.busyUntil = s.now
 		}
-		isStalled := f.stall > 0 && time.Duration(s.now.UnixNano())%f.stallEvery < f.stall
+		isStalled := f.stall > 0 && s.now.Sub(f.stallsFrom)%f.stallEvery < f.stall
 		for !isStalled && len(f.waiting) > 0 && f.busyUntil.Sub(s.now) < 2*clusterStep {
 			sent := f.waiting[0]
 			f.waiting = f.waiting[1:]
@@ -186,15 +188,14 @@ func TestAFailoverIsQuickIfASlowFollowersPaceIsUneven(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			s := newSurge(t, []string{"a", "b", "c"}, int(time.Duration(c.pace)*c.every/(c.every-c.stall)))
-			s.slow[0].stall, s.slow[0].stallEvery = c.stall, c.every
+			s.slow[0].stall, s.slow[0].stallEvery, s.slow[0].stallsFrom = c.stall, c.every, s.now
 			if got := s.offer(28, 2*time.Second); got < 1 {
 				t.Errorf("the leader took %.0f%% of the full load", 100*got)
 			}
 			got := 100 * s.offer(100, 8*time.Second)
 			gap := s.failOver()
-			t.Logf("the leader took %.0f MiB/s, and the failover %v", got, gap)
 			if gap > 3*time.Second || got < 0.9*float64(c.pace) {
-				t.Fail()
+				t.Errorf("the leader took %.0f MiB/s, and the failover %v", got, gap)
 			}
 		})
 	}
@@ -215,4 +216,31 @@ func TestASurgeDoesNotWaitForAFollowerThatHasStopped(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A full link breaks its connections now and then.
+func TestASlowFollowerIsHeldThroughAShortSilenceOnly(t *testing.T) {
+	s := newSurge(t, []string{"a", "b", "c"}, 35)
+	slow := s.slow[0]
+	s.offer(100, 3*time.Second)
+	s.kill(slow.replica)
+	slow.busyUntil = s.now.Add(time.Hour)
+	if got := 100 * s.offer(100, time.Second); got > 45 {
+		t.Errorf("the leader took %.0f MiB/s in the first second of the silence", got)
+	}
+	s.offer(100, 1100*time.Millisecond)
+	if got := s.offer(70, time.Second); got < 1 {
+		t.Errorf("the leader took %.0f%% of the load after 2 s", 100*got)
+	}
+}
+
+func TestAFailoverInASurgeIsQuickBesideAFollowerThatIsTooSlowForTheFullLoad(t *testing.T) {
+	s := newSurge(t, []string{"a", "b", "c"}, 20)
+	s.offer(100, 4*time.Second)
+	knownbug.Expect(t, 3340, func() error {
+		if gap := s.failOver(); gap > 3*time.Second {
+			return fmt.Errorf("the failover takes %v (G17)", gap)
+		}
+		return nil
+	})
 }

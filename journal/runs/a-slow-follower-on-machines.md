@@ -57,3 +57,5 @@ The fixes of bugs 4511 and 4702 were not tried: no run had a slow disk or an ove
 ## After the second fix
 
 **The questions**, which need a surge and a link that fills: with the averaged pace, is the gap under 3 s at 35 to 48 MiB/s, and is all of the full load served? Does the audit now fail a longer gap?
+
+A second question came from those runs: why does the limit still let go on a link of 34 MiB/s? That needs a trace of the acknowledgements on such a link.

@@ -13,15 +13,18 @@ import (
 const (
 	// The log is measured in steps of markBytes, and as far back as maxMarks of them.
 	markBytes, maxMarks = 256 << 10, 8192
-	// paceInterval is the least time over which a follower's pace is measured, and paceSamples how many such times are averaged.
-	paceInterval, paceSamples = 500 * time.Millisecond, 4
+	// paceInterval is the least time over which a follower's pace is measured, and paceMemory about how far back its mean reaches.
+	paceInterval, paceMemory = 500 * time.Millisecond, 3 * time.Second
 	// backlogBytes is the backlog from which a follower takes entries as fast as it can.
 	backlogBytes = 8 << 20
 	// stoppedAfter is the time without an acknowledgement after which a follower has stopped. Until then its pace stands.
 	stoppedAfter = heldLag
+	// heldStoppedAfter replaces it for a follower that the log was already slowed for. On a full link, the copy of a lost packet
+	// waits behind all that is in flight, and connections break, so such a follower is often silent for a second.
+	heldStoppedAfter = 2 * time.Second
 	// hopelessShare is the part of the least growth under which a follower's pace is not worth a wait. It leaves room for a pace
 	// that is measured too low: a follower near the least growth would take minutes to make up for a second without the limit.
-	hopelessShare = 0.75
+	hopelessShare = 0.5
 	// heldLag is the time to catch up at which a slow follower is held. From half of it on, the log is slowed gradually.
 	heldLag = time.Second
 	// leastPaceShare is the part of a follower's pace at which the log may grow however far behind that follower is.
@@ -51,12 +54,13 @@ func (g *growth) bytesUpTo(index uint64) float64 {
 // A pace says how fast a follower has acknowledged entries to this leader. An interval lasts from one acknowledgement to
 // another, since they come in bursts.
 type pace struct {
-	rate    float64 // rate is in bytes a second. It is 0 if the follower has stopped, until an interval has ended again.
-	latest  float64 // latest is the rate of the last interval.
-	samples int     // samples counts the intervals in a row that began with a backlog, up to paceSamples.
+	rate   float64       // rate is in bytes a second. It is 0 if the follower has stopped, until an interval has ended again.
+	latest float64       // latest is the rate of the last interval, or the mean if that began with a backlog.
+	span   time.Duration // span is the time of which rate is the mean, up to paceMemory.
 
 	ackedAt time.Time // ackedAt is when acked last grew.
 	acked   float64   // acked is how many bytes of the log the follower has.
+	isHeld  bool      // isHeld says that the follower was half of heldLag behind at ackedAt.
 
 	since      time.Time // since is when the present interval began.
 	ackedThen  float64   // ackedThen is what acked was then.
@@ -72,7 +76,8 @@ func (r *Replica) measurePaces() {
 
 // measure is told how many bytes of the log the follower has, and how many there are.
 func (p *pace) measure(now time.Time, acked, total float64) {
-	hasStopped := now.Sub(p.ackedAt) > stoppedAfter // Or this replica has not led, or not run.
+	silence := now.Sub(p.ackedAt) // It is also long if this replica has not led, or not run.
+	hasStopped := silence > heldStoppedAfter || silence > stoppedAfter && !p.isHeld
 	if hasStopped {
 		*p = pace{acked: p.acked}
 	}
@@ -81,26 +86,26 @@ func (p *pace) measure(now time.Time, acked, total float64) {
 	if !hasGrown {
 		return
 	}
-	p.ackedAt = now
+	hasBacklog := total-acked >= backlogBytes
+	p.ackedAt, p.isHeld = now, hasBacklog && total-acked >= p.rate*heldLag.Seconds()/2
 	if !hasStopped {
 		passed := now.Sub(p.since)
 		if passed < paceInterval {
 			return
 		}
-		p.addSample((acked - p.ackedThen) / passed.Seconds())
+		p.addInterval((acked-p.ackedThen)/passed.Seconds(), passed)
 	}
-	p.since, p.ackedThen, p.hadBacklog = now, acked, total-acked >= backlogBytes
+	p.since, p.ackedThen, p.hadBacklog = now, acked, hasBacklog
 }
 
-func (p *pace) addSample(rate float64) {
+func (p *pace) addInterval(rate float64, length time.Duration) {
 	if p.hadBacklog {
-		p.samples = min(p.samples+1, paceSamples)
-		p.rate += (rate - p.rate) / float64(p.samples)
+		p.rate += (rate - p.rate) * float64(length) / float64(p.span+length)
+		p.span, p.latest = min(p.span+length, paceMemory), p.rate
 	} else {
 		// The follower may be much quicker than the log was, and a stall spoils one interval.
-		p.samples, p.rate = 0, max(rate, p.latest)
+		p.span, p.rate, p.latest = length, max(rate, p.latest), rate
 	}
-	p.latest = rate
 }
 
 // SustainableGrowth returns by how many bytes a second this leader's log may grow, so that a successor need not wait long for a slow
@@ -131,7 +136,7 @@ func (r *Replica) growthFor(id uint64, least float64) (limit float64, isLost boo
 	behind := r.growth.bytesUpTo(r.applied.Index) - r.growth.bytesUpTo(p.durable.Index)
 	lag := behind / max(rate, least) / heldLag.Seconds()
 	switch {
-	case r.isLost(p.Silence):
+	case r.isLost(p.Silence) && !p.pace.isHeld:
 		return 0, true
 	case lag < 0.5:
 		return math.Inf(1), false
