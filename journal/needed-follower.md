@@ -48,7 +48,7 @@ A follower that is slower than a surge fell behind without bound ([bug 3340](bug
 | Lower the grants. | Not built. They follow the leader's rate anyway, and their constants have little to spare. |
 | Wait for any follower that answers. | Not built. One bad disk would stop the service. |
 | The follower leaves its book alone until its log is whole. | Not built. It does nothing for a slow link or disk. |
-| **The log's rate limit, but never below its floor of 32 MiB/s.** | Chosen. That is about the full load, so G58 holds up to there. Nothing is slowed for a follower that has stopped, is slower than the floor, or is not needed. |
+| **The log's rate limit, but never below its floor of 32 MiB/s.** | Chosen. That is about the full load, so G58 holds up to there. Nothing is slowed for a follower that has stopped, is far slower than the floor, or is not needed. |
 
 In the unit test, 100 MiB/s are offered for 5 s beside a follower that takes 40. The failover takes 7.7 s before, and 1.5 s now.
 
@@ -63,3 +63,20 @@ Real processes ran on a very busy machine, once each. 4,500 large requests a sec
 
 In the first runs the limit missed new connections, so a checkpoint came in 0.5 s. The gaps were then 1.7 s before, 1.5 and 1.9 with the rate limit alone, and 2.3 with both fixes.
 That is the price: where a checkpoint comes quickly, the refusals buy nothing. Stopping a follower for 85 or 93% of the time did not make it fall far behind.
+
+### Near the floor
+
+On separate machines that limit let go again and again, and at 35 MiB/s one second without it takes over ten to make up for. The model showed the same, with gaps of 4.8 to 9.9 s, once its follower took entries in bursts.
+[The runs](runs/a-slow-follower-on-machines.md#after-the-second-fix) have each step.
+
+| step | what it changed | gap at 34 MiB/s |
+| --- | --- | --- |
+| 1 | An interval lasts from one acknowledgement to another. A backlogged follower's pace is the mean of four, and it is lost under 24 MiB/s, or after 1 s without an acknowledgement. | 11.8 s, but 1.6 at 36 |
+| 2 | The mean is weighted by time, over 3 s. It is lost under 16 MiB/s, or after 3 s. | 3.6 s |
+| 3 | A follower that is already held stays so through 2 s of silence. | **1.4 s** |
+
+We had guessed that only the noisy pace let go. A trace of step 2 showed another cause: on the full link the follower counted as disconnected every few seconds, for up to 0.6 s. We did not find out why.
+The leader cannot tell that from a death, so a held follower that dies slows a surge for 2 s. One that had kept up slows nothing.
+
+After the runs, the model showed that a burst at the end of a backlog could pass for the pace, with a gap of 4.2 s in one phase of five. The mean now stands in for it. That change has run only in the model.
+With stalls of 1.2 s in each 2.9, the model's gaps were 4 to 18 s before that change, probably because a catch-up repeats its entries after half a second. We left that timeout, since a failover relies on it.

@@ -59,3 +59,23 @@ The fixes of bugs 4511 and 4702 were not tried: no run had a slow disk or an ove
 **The questions**, which need a surge and a link that fills: with the averaged pace, is the gap under 3 s at 35 to 48 MiB/s, and is all of the full load served? Does the audit now fail a longer gap?
 
 A second question came from those runs: why does the limit still let go on a link of 34 MiB/s? That needs a trace of the acknowledgements on such a link.
+
+The machines and workloads were as above, and took 37 core-hours. Each run has the fix of [bug 4907](../bugs/4907-the-audit-passes-long-gaps.md). The [steps](../needed-follower.md#near-the-floor) are those of the second fix.
+Hosts withheld up to 3.6 cores. No promise broke, and all of the 40,000 a second before the surge were served.
+
+| step | one follower | at 40,000, ms | served of 100,000 | served of 200,000, with the gap | gap | audit |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | a link of 36 MiB/s | 13 / 39 | 59% | 21% | 1.6 s | clean |
+| none | 36 MiB/s | 9 / 17 | 75% | 28% | **13.7 s** | fails for the gap |
+| 1 | 40 MiB/s | 10 / 29 | 65% | 28% | 1.1 s | clean |
+| 1 | 48 MiB/s | 23 / 74 | 69% | 30% | 1.2 s | clean |
+| 1 | restarted | 12 / 19 | 81%, with the gap | | **3.5 s** | fails for the gap |
+| 1 | half a core | 12 / 51 | | 27% | **5.4 s** | fails for the gap |
+| 1 | no limit | 11 / 23 | 100% | 67% | 0.08 s | clean |
+| 1 | 34 MiB/s | 11 / 22 | 68% | 23% | **11.8 s** | fails for the gap |
+| 2, with a trace | 34 MiB/s | 11 / 26 | 56% | 21% | **3.6 s** | fails for the gap |
+| 3 | 34 MiB/s | 17 / 33 | 55% | 19% | 1.4 s | clean |
+| 3 | 40 MiB/s | 23 / 52 | 63% | 26% | 1.3 s | clean |
+
+The restarted follower had missed 700 MB, which is bug 15. While it was dead, all of the 100,000 were served.
+With a link of 34 or 36 MiB/s and the old leader away, only 51 to 88% of the last 40,000 a second were served. In the worst of those runs, the sequencer on that link was the new leader.
