@@ -1376,7 +1376,7 @@ The command removes the last four from a bug that is no longer open.
 | 4904 | [A flood of `eth_blockNumber` takes a core of its gateway](4904-a-flood-of-block-numbers-takes-a-core.md) | fixed |
 | 4905 | [In a flood, reads began too late to outlast a hiccup](4905-reads-begin-too-late-in-a-flood.md) | fixed |
 | 4906 | [A slow follower drifted behind in spite of the log's rate limit](4906-a-slow-follower-drifts-behind.md) | fixed |
-| 4907 | [The audit passed gaps of over 3 s on separate machines](4907-the-audit-passes-long-gaps.md) | open |
+| 4907 | [The audit passed gaps of over 3 s on separate machines](4907-the-audit-passes-long-gaps.md) | fixed |
 | 4920 | [One address within its rate makes other clients' look-ups fail](4920-one-address-makes-other-look-ups-fail.md) | fixed |
 | 4921 | [A receipt that a lost block had honored reads `unknown` in the successor](4921-a-lost-verdict-reads-unknown.md) | fixed |
 | 4922 | [A dump, a key or a certificate that Windows has saved is refused](4922-files-from-windows-are-refused.md) | fixed |

@@ -27,6 +27,8 @@ import (
 // frames in order. Time advances in steps of one millisecond. It starts no goroutine, so make test runs it without the
 // race detector, which would make it take minutes.
 type loadModel struct {
+	beatPhase int64 // beatPhase is the millisecond of each beatEvery in which the leader sends its heartbeats.
+
 	t        *testing.T
 	gateways []*modelGateway
 	// capacity is the units that the leader works off in a millisecond, and distance is how long its answer then takes.
@@ -121,8 +123,10 @@ const beatEvery = int64(timing.HeartbeatInterval / time.Millisecond)
 // newRequest is the number with which each request of the model ends.
 const newRequest = 0
 
+var modelStart = time.Unix(1e9, 0)
+
 func newLoadModel(t *testing.T, gateways int) *loadModel {
-	m := &loadModel{t: t, capacity: servedEachMs, distance: 4 * time.Millisecond, epoch: 1, now: time.Unix(1e9, 0)}
+	m := &loadModel{t: t, capacity: servedEachMs, distance: 4 * time.Millisecond, epoch: 1, now: modelStart, beatPhase: 1}
 	for range gateways {
 		m.addGateway()
 	}
@@ -241,7 +245,8 @@ func (m *loadModel) lead() {
 	for ; len(m.answers) > 0 && !m.now.Before(m.answers[0].due); m.answers = m.answers[1:] {
 		m.answers[0].from.post(forwardertest.Answer(m.answers[0].submit))
 	}
-	if m.now.UnixMilli()%beatEvery == 1 { // The first is in the first step, since a gateway is not ready before it.
+	// The first heartbeat is in the first step, since a gateway is not ready before it.
+	if m.now.UnixMilli()%beatEvery == m.beatPhase || m.now.Sub(modelStart) == time.Millisecond {
 		m.grants.Review(m.now, true)
 		for _, g := range m.gateways {
 			g.post(m.heartbeat(g))
@@ -531,6 +536,18 @@ func TestALoadNearTheCapacityIsNotShed(t *testing.T) {
 func TestAFailoverIsNotOverloadButASlowLeaderIs(t *testing.T) {
 	t.Parallel()
 	m := newLoadModel(t, 1)
+	clients, used := m.slowDownAfterFailovers()
+	if clients.refused == 0 || used < 0.99 || clients.longestWait > 250*time.Millisecond {
+		t.Fatalf("in lasting overload, %.0f%% of the capacity is served, within %v", 100*used, clients.longestWait)
+	}
+	m.capacity = 25
+	m.run(time.Second, clients)
+	m.run(time.Second, clients)
+	m.wantServed("after the leader had recovered", clients, 20*time.Millisecond)
+}
+
+// slowDownAfterFailovers returns the clients of its lasting overload, and the share of the capacity that they were served.
+func (m *loadModel) slowDownAfterFailovers() (*crowd, float64) {
 	clients := m.crowd(200, 1, 10, 1)
 	for _, c := range []struct {
 		gap      time.Duration
@@ -549,14 +566,7 @@ func TestAFailoverIsNotOverloadButASlowLeaderIs(t *testing.T) {
 
 	m.capacity = 12
 	m.run(6*time.Second, clients)
-	used := m.run(2*time.Second, clients)
-	if clients.refused == 0 || used < 0.99 || clients.longestWait > 250*time.Millisecond {
-		t.Fatalf("in lasting overload, %.0f%% of the capacity is served, within %v", 100*used, clients.longestWait)
-	}
-	m.capacity = 25
-	m.run(time.Second, clients)
-	m.run(time.Second, clients)
-	m.wantServed("after the leader had recovered", clients, 20*time.Millisecond)
+	return clients, m.run(2*time.Second, clients)
 }
 
 // Guarantees: G58.

@@ -66,3 +66,16 @@ func TestRefusalsEndAtOnceIfADistantLeaderFollowsASlowSpell(t *testing.T) {
 		return nil
 	})
 }
+
+func TestASlowLeaderIsKeptBusyAtAnotherPhaseOfItsHeartbeat(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 1)
+	m.beatPhase = 13
+	_, used := m.slowDownAfterFailovers()
+	knownbug.Expect(t, 4509, func() error {
+		if used < 0.99 {
+			return fmt.Errorf("in lasting overload, %.2f%% of the capacity is served (G16)", 100*used)
+		}
+		return nil
+	})
+}

@@ -1,8 +1,12 @@
 package leadership
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 const ms = time.Millisecond
@@ -171,5 +175,30 @@ func TestADamagedLeaderGivesUpNoGateway(t *testing.T) {
 		if j.gain(damagedFollower, sound) == 0 || j.gain(damagedFollower, damaged) > 0 {
 			t.Errorf("with %d gateways, a damaged follower leaves one stranded, or relieves its equal", gateways)
 		}
+	}
+}
+
+func TestAFormerLeaderThatHasRecoveredRelievesASlowSuccessorInTime(t *testing.T) {
+	j, peer := newRace(Reach{RoundTrip: 150 * ms})
+	if j.UpdateOffer(true, 0, 0); j.Rule(2*longestPatience, isPeer) == nil {
+		t.Fatal("a distant leader stays")
+	}
+	successor := &protocol.Raft{Leading: true, CanLead: true, Gateways: 1, DelayUs: micros(200 * ms)}
+	outbidsAfter := func(d time.Duration) bool {
+		j.links.ran += d
+		peer.answered, peer.heardAt, peer.usualTrip = j.links.ran, j.links.ran, steadyFloor(ms)
+		j.Advise(&Reach{Gateways: 1, RoundTrip: ms}, false)
+		j.UpdateOffer(false, 0, d)
+		j.Hear(peer, successor)
+		return peer.isOutbidUntil > j.links.ran
+	}
+	knownbug.Expect(t, 4902, func() error {
+		if !outbidsAfter(3 * time.Second) {
+			return errors.New("3 s later it leaves the lead to a successor whose receipts take 200 ms (G58)")
+		}
+		return nil
+	})
+	if !outbidsAfter(shortHandicap) {
+		t.Error("it does so even after its handicap")
 	}
 }
