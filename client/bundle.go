@@ -59,8 +59,11 @@ func Bind(legs []UnsignedLeg, o Options) (*promise.Bundle, error) {
 	for _, leg := range legs {
 		bySender[leg.From] = append(bySender[leg.From], types.NewTx(leg.Tx))
 	}
+	if len(bySender) > 1 && len(legs) > promise.MaxLegs {
+		return nil, fmt.Errorf("%w: a bundle has at most %d legs", ErrMalformed, promise.MaxLegs)
+	}
 	for _, own := range bySender {
-		if len(bySender) > 1 && areMarkedWhole(own) {
+		if len(bySender) > 1 && areAnyMarkedWhole(nil, own) {
 			return nil, fmt.Errorf("%w: by their fees, one sender's legs would pass for a whole bundle; change a fee by a wei", ErrMalformed)
 		}
 	}
@@ -82,6 +85,14 @@ func areMarkedWhole(legs []*types.Transaction) bool {
 		sum += tagOf(tx.GasTipCap(), tx.GasFeeCap())
 	}
 	return len(legs) > 1 && sum%feeChoices == wholeMark
+}
+
+// areAnyMarkedWhole reports whether chosen bears the wholeMark together with any selection of the rest.
+func areAnyMarkedWhole(chosen, rest []*types.Transaction) bool {
+	if len(rest) == 0 {
+		return areMarkedWhole(chosen)
+	}
+	return areAnyMarkedWhole(chosen, rest[1:]) || areAnyMarkedWhole(append(chosen, rest[0]), rest[1:])
 }
 
 func boundTo(bundle common.Hash, tx types.DynamicFeeTx) *types.DynamicFeeTx {

@@ -124,7 +124,8 @@ func (c *Client) termsOfWholeBundle(ctx context.Context, legs []*types.Transacti
 			return request.Options, nil
 		}
 	}
-	isMarked := areMarkedWhole(legs)
+	isOfAnother := func(tx *types.Transaction) bool { return bindingOf(tx) != bindingOf(legs[0]) }
+	isMarked := areMarkedWhole(legs) && !slices.ContainsFunc(legs, isOfAnother)
 	if isMarked { // An outage of the oracles must not hold these up.
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, attemptTimeout)

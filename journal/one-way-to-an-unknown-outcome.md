@@ -31,7 +31,7 @@ process has only some legs.
 | Take several legs with one binding for whole | It was tried, and a tester lost 5 ether with a side of two legs. |
 | Refuse unless memory or a promise shows it | Every `keelhaul replace` of an expired bundle would need `--alone`, which then guards nothing. |
 | Search for the terms | Only the default blocks could be found, and only for recent bundles. |
-| **A mark in the fees** | The tags of a bundle that a client signs whole add up to a constant. Other legs do so once in 2^24. `Bind` refuses a swap in which one sender's legs bear the mark, so a counterparty cannot plant it. |
+| **A mark in the fees** | The tags of a bundle that a client signs whole add up to a constant. Other legs do so once in 2^24. `Bind` refuses a swap in which any of one sender's legs bear the mark, and only the legs of one binding count, so a counterparty cannot plant it. |
 
 ## A gateway of another release
 

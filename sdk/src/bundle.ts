@@ -4,8 +4,8 @@ import type { TransactionSerializable, TransactionSerializableEIP1559, Transacti
 import { max, min } from './amounts.js'
 import { KeelhaulError } from './errors.js'
 import { cloneOptions, cloneRequest, type Options, type Request } from './options.js'
-import { parseData } from './receipt.js'
-import { areMarkedWhole } from './tags.js'
+import { maxLegs, parseData } from './receipt.js'
+import { areAnyMarkedWhole } from './tags.js'
 
 /** Marks the entry of an access list that binds a transaction. It spells "Keelhaul.BoundBundle". */
 export const bindingAddress = '0x4b65656c6861756c2e426f756e6442756e646c65'
@@ -35,7 +35,8 @@ export function bindBundle(legs: readonly UnsignedLeg[], options: Options = {}):
     throw new KeelhaulError('malformed', 'malformed: give legs that are not bound yet')
   const senders = new Set(legs.map(({ from }) => from.toLowerCase()))
   const legsOf = (sender: string) => legs.filter(({ from }) => from.toLowerCase() === sender).map(({ tx }) => tx)
-  if (senders.size > 1 && [...senders].map(legsOf).some(areMarkedWhole))
+  if (senders.size > 1 && legs.length > maxLegs) throw new KeelhaulError('malformed', `malformed: a bundle has at most ${maxLegs} legs`)
+  if (senders.size > 1 && [...senders].some((sender) => areAnyMarkedWhole([], legsOf(sender))))
     throw new KeelhaulError('malformed', "malformed: by their fees, one sender's legs would pass for a whole bundle; change a fee by a wei")
   const bundle = pack(legs.map(({ from, tx }) => ({ from, tx: boundTo(zeroHash, tx) })), options)
   const hash = keccak256(bundle)

@@ -34,3 +34,8 @@ export function missingTag(legs: readonly Leg[]): bigint {
 export function areMarkedWhole(legs: readonly Leg[]): boolean {
   return legs.length > 1 && missingTag(legs) === 0n
 }
+
+/** Reports whether `chosen` bears that mark together with any selection of the rest. */
+export function areAnyMarkedWhole(chosen: readonly Leg[], [next, ...rest]: readonly Leg[]): boolean {
+  return next ? areAnyMarkedWhole(chosen, rest) || areAnyMarkedWhole([...chosen, next], rest) : areMarkedWhole(chosen)
+}

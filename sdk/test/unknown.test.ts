@@ -308,3 +308,18 @@ test('a renewal keeps a price above the default limit if that buys cover', async
     assert.ok(isKept ? paid === price + 1n : paid <= 5n * gwei, `after ${price} it pays ${paid}`)
   }
 })
+
+const legWithFeeCap = (from: Address, nonce: number, feeCap: bigint) => ({ from, tx: { ...payment, nonce, maxFeePerGas: (8n << 24n) + feeCap } })
+
+test('the sides of two swaps do not pass for a whole bundle', async (t) => {
+  const swaps = [0x4b6565n - 5n, 5n].map((feeCap, nonce) => bindBundle([legWithFeeCap(signer.address, nonce, feeCap), legWithFeeCap(another, 0, 9n)]))
+  const txs = await Promise.all(swaps.map((swap) => signer.signTransaction(swap.txs[0] as typeof payment)))
+  const network = new TinyNetwork()
+  const error = await endOf(connect(await network.serve(t)).replace({ txs }))
+  assert.deepEqual([error?.reason, network.asked.length], ['malformed', 0])
+})
+
+test('no part of one side of a swap may pass for a whole bundle', () => {
+  const swap = [legWithFeeCap(to, 0, 0x4b6565n - 5n), legWithFeeCap(to, 0, 7n), legWithFeeCap(to, 1, 5n), legWithFeeCap(another, 0, 9n)]
+  assert.throws(() => bindBundle(swap), { reason: 'malformed' })
+})
