@@ -132,6 +132,9 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if err != nil {
 		return err
 	}
+	if isRegistered, err := s.isRegistered(terms); c.refusalIfNew != nil && !isRegistered {
+		return cmp.Or(err, c.refusalIfNew)
+	}
 	needsSurety := transit.NeedsSurety(s.Current(), new(terms.Chain()), terms.Chain().FeeRecipient)
 	if needsSurety {
 		if err := monitor.New(s.Network, 2*time.Second).Poll(ctx).CheckIsUpgraded(); err != nil {

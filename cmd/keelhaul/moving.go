@@ -24,6 +24,9 @@ type importFlags struct {
 	Number           *promise.BlockNumber `placeholder:"N" help:"With --import: the number of that block, from which the chain counts on. With 0 it starts again. Needed if contracts read block.number."`
 	Timestamp        *uint64              `placeholder:"SECONDS" help:"With --import: the timestamp of that block. Needed if contracts read the time, and the chain lacks the contract of EIP-4788, which tells it."`
 	ClearDelegations bool                 `help:"With --import: remove the code that accounts have delegated by EIP-7702."`
+
+	// refusalIfNew is set by read. It does not hold for the repeat of a chain that has joined, whose past can no longer change.
+	refusalIfNew error
 }
 
 // read returns the checked state, or nil if the chain brings none.
@@ -47,14 +50,15 @@ func (f *importFlags) read(isEVM bool) (*moving.Import, error) {
 	if err == nil {
 		err = dump.Adapt(f.ClearDelegations)
 	}
-	if err == nil {
-		err = f.checkWhatGoesBack(dump)
-	}
 	if errors.Is(err, evm.ErrDelegated) {
 		err = fmt.Errorf("%w; have its owner revoke that, or add --clear-delegations", err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot be imported, and nothing was changed: %w", f.Import, err)
+	}
+	f.refusalIfNew = nil
+	if err := f.checkWhatGoesBack(dump); err != nil {
+		f.refusalIfNew = fmt.Errorf("%s cannot be imported, and nothing was changed: %w", f.Import, err)
 	}
 	brought := moving.NewImport(dump)
 	fmt.Printf("The state matches its root. %d accounts without code hold %s of the chain's own ether.\n", brought.Senders, inEther(brought.Ether.ToBig()))

@@ -62,14 +62,21 @@ func importOf(t *testing.T, code evm.Opcode) importFlags {
 	return flags
 }
 
+// refusalOf returns why no new chain may bring a state.
+func refusalOf(t *testing.T, flags importFlags) error {
+	_, err := flags.read(true)
+	rulestest.Must(t, err)
+	return flags.refusalIfNew
+}
+
 func TestNoStateIsImportedWithoutTheTimeOfItsLastBlock(t *testing.T) {
 	flags := importOf(t, evm.ReadsTime)
-	if _, err := flags.read(true); err == nil || !strings.Contains(err.Error(), "--timestamp") {
+	if err := refusalOf(t, flags); err == nil || !strings.Contains(err.Error(), "--timestamp") {
 		t.Errorf("nothing tells whether the contract will see time go back, and the import ends with %v", err)
 	}
 	for _, timestamp := range []uint64{0, 1_800_000_000} {
 		flags.Timestamp = &timestamp
-		if brought, err := flags.read(true); err != nil || brought.LastTime != timestamp {
+		if brought, err := flags.read(true); err != nil || refusalOf(t, flags) != nil || brought.LastTime != timestamp {
 			t.Errorf("with --timestamp %d, the import is %+v, %v", timestamp, brought, err)
 		}
 	}
@@ -77,12 +84,12 @@ func TestNoStateIsImportedWithoutTheTimeOfItsLastBlock(t *testing.T) {
 
 func TestNoContractSeesItsBlockNumberGoBack(t *testing.T) {
 	flags := importOf(t, evm.ReadsNumber)
-	if _, err := flags.read(true); err == nil || !strings.Contains(err.Error(), common.Address{1}.Hex()) {
+	if err := refusalOf(t, flags); err == nil || !strings.Contains(err.Error(), common.Address{1}.Hex()) {
 		t.Errorf("the import does not name the contract, and ends with %v", err)
 	}
 	for _, number := range []promise.BlockNumber{0, 5_000_000} {
 		flags.Number = &number
-		if brought, err := flags.read(true); err != nil || brought.Number != number {
+		if brought, err := flags.read(true); err != nil || refusalOf(t, flags) != nil || brought.Number != number {
 			t.Errorf("with --number %d, the import is %+v, %v", number, brought, err)
 		}
 	}

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -81,4 +83,15 @@ func TestAJoinedChainCountsOnFromItsOldNumber(t *testing.T) {
 	n.count(func() {})
 	n.wantNumbersKept()
 	n.leave(devnet.DataDir(n.Dir, n.chain))
+}
+
+// Release 6 let every chain join at block 0, and the upgrade asks for a repeat of that command.
+func TestOnlyANewChainIsRefusedForAContractThatReadsTheNumber(t *testing.T) {
+	t.Parallel()
+	n, add := startWithDump(t, "--host", devnet.Loopback)
+	dump, root := dumpOfStockGeth(t, types.GenesisAlloc{n.contract: {Nonce: 1, Balance: common.Big0, Code: common.FromHex("435f55")}})
+	add[slices.Index(add, "--import")+1], add[slices.Index(add, "--state-root")+1] = dump, root.Hex()
+	n.keelhaul("add --number", add...)
+	run(t, harness.Binary, append(add, "--number", "0", "--config", n.Config.Dir)...) // This starts no node.
+	run(t, harness.Binary, append(add, "--config", n.Config.Dir)...)
 }

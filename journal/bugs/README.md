@@ -1388,6 +1388,8 @@ The command removes the last four from a bug that is no longer open.
 | 4928 | [Each page of a settlement block decodes the whole block](4928-each-page-decodes-a-whole-block.md) | fixed |
 | 4990 | [The test of a joined chain hangs if its engine reports damage late](4990-a-late-report-of-damage-hangs-a-test.md) | fixed |
 | 5000 | [A joined chain's own ether withdraws what payouts have brought to others](5000-own-ether-withdraws-others-payouts.md) | fixed |
+| 5030 | [An archive that began under release 6 lost its history with its engine's directory](5030-an-upgraded-archive-has-no-first-state.md) | fixed |
+| 5031 | [The repeat of release 6's `add-chain` was refused, with advice that could not work](5031-a-repeat-of-add-chain-is-refused.md) | fixed |
 | 5060 | [A withdrawal's repeat ends in the final `fee_too_low`, and the first copy is then made](5060-a-repeats-fee-rules-out-a-withdrawal.md) | fixed |
 | 5061 | [The repeat of a `collateral` command exits with 1 if its signer fails](5061-a-repeat-whose-signer-fails-exits-with-1.md) | fixed |
 | 5062 | [The renewal of a missed leg silently loses its cover](5062-a-renewed-leg-loses-its-cover.md) | fixed |

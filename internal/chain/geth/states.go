@@ -31,8 +31,8 @@ type Disk interface {
 	// FirstStates returns the intact copies with which the node's blocks may begin, oldest first: the one that the chain
 	// has brought, and those that an archive has kept.
 	FirstStates() []*copies.StateFile
-	// KeepAsFirstState adds the present copy to those.
-	KeepAsFirstState() error
+	// KeepAsFirstState adds a copy of the state after a block to those.
+	KeepAsFirstState(id blockstore.ID, in *bufio.Reader) error
 	// HasFetchedBlocks reports whether the node has every final block that it should keep, and that its keepers can send.
 	HasFetchedBlocks() bool
 	// StateWanted returns the block after which a new copy may be made, or the zero ID, and whether pruning, or a keeper, waits for one.
@@ -96,12 +96,21 @@ func (e *Engine) isReplayLong(after, last promise.BlockNumber, limit time.Durati
 // soon as all earlier blocks are final. That is how an operator lets other engines past a block that only this one can repeat.
 func (e *Engine) keepCopy(ctx context.Context) {
 	var firstOrder promise.BlockNumber
+	hasFirstState, failedAt := false, time.Time{}
 	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, 5*pollInterval) {
 		if order := e.wanted.Load(); order != nil {
 			firstOrder = cmp.Or(firstOrder, order.Header.Number)
 		}
 		copied := e.Disk.State().Block()
 		final, isUrgent := e.Disk.StateWanted()
+		if !hasFirstState && time.Since(failedAt) > time.Minute && e.Disk.IsArchive() && e.Disk.HasFetchedBlocks() &&
+			final.Number > e.start() && e.holdsState(ctx, final) {
+			err := e.keepFirstState(ctx, final.Number)
+			if hasFirstState = err == nil; err != nil && ctx.Err() == nil {
+				failedAt = time.Now()
+				e.logger.Warn("cannot copy the archive's first state, so its history depends on the engine's directory", "error", err)
+			}
+		}
 		isFirst := copied.Number+1 < firstOrder && firstOrder <= final.Number+1
 		isLong := e.isReplayLong(copied.Number, final.Number, e.limitAfterLoss(time.Now(), final.Number))
 		if final.Number <= max(copied.Number, e.start()) || !(isLong || isUrgent || isFirst) || !e.holdsState(ctx, final) {
@@ -122,11 +131,35 @@ func (e *Engine) keepCopy(ctx context.Context) {
 func (e *Engine) saveCopy(ctx context.Context, final blockstore.ID, isWanted func(blockstore.ID) bool) error {
 	old := e.Disk.State().Block()
 	if e.Disk.IsArchive() && e.leadsTo(old, final.Number) && !e.canExecuteUpTo(old.Number) {
-		if err := e.Disk.KeepAsFirstState(); err != nil {
+		if err := e.Disk.State().Read(e.Disk.KeepAsFirstState); err != nil {
 			return err
 		}
 	}
 	return e.Client.ExportState(ctx, final, func(in *bufio.Reader) error { return e.Disk.State().Save(in, isWanted) })
+}
+
+// keepFirstState has an archive keep the oldest state of its engine from which its blocks lead on, unless it could make that again.
+// The node's copy may be far later, if release 6 has run the archive, or the node has become one.
+func (e *Engine) keepFirstState(ctx context.Context, final promise.BlockNumber) error {
+	kept, err := e.Client.Kept(ctx)
+	if err != nil {
+		return err
+	}
+	oldest := e.blocks.Current(final)
+	if oldest == nil {
+		return errRepairing
+	}
+	for uint64(oldest.Header.Number) > kept.States {
+		before := e.blocks.Current(oldest.Header.Number - 1)
+		if before == nil {
+			break
+		}
+		oldest = before
+	}
+	if e.canExecuteUpTo(oldest.Header.Number) {
+		return nil
+	}
+	return e.Client.ExportState(ctx, oldest.ID(), func(in *bufio.Reader) error { return e.Disk.KeepAsFirstState(oldest.ID(), in) })
 }
 
 // canExecuteUpTo reports whether this node could bring an empty engine to a block without its latest copy.

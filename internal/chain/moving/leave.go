@@ -1,6 +1,7 @@
 package moving
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -204,7 +205,7 @@ func (d *Departure) startEngine(ctx context.Context, dir string) (client geth.Cl
 type stoppedDisk struct{ state, first *copies.StateFile }
 
 func (d *stoppedDisk) State() *copies.StateFile                                 { return d.state }
-func (*stoppedDisk) KeepAsFirstState() error                                    { return nil }
+func (*stoppedDisk) KeepAsFirstState(blockstore.ID, *bufio.Reader) error        { return nil }
 func (*stoppedDisk) HasFetchedBlocks() bool                                     { return true }
 func (*stoppedDisk) StateWanted() (blockstore.ID, bool)                         { return blockstore.ID{}, false }
 func (*stoppedDisk) FetchState(context.Context, func(blockstore.ID) bool) error { return nil }

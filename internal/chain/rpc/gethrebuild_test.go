@@ -35,15 +35,23 @@ type fakeDisk struct {
 	isArchive, isRepairing bool
 	// firstKept is the first block of the retention.
 	firstKept atomic.Uint64
+	// kept takes what KeepAsFirstState gets, unless it is nil.
+	kept *copies.StateFile
 }
 
 func (d *fakeDisk) State() *copies.StateFile                                 { return d.state }
 func (d *fakeDisk) FirstStates() []*copies.StateFile                         { return d.first }
-func (*fakeDisk) KeepAsFirstState() error                                    { return nil }
 func (d *fakeDisk) HasFetchedBlocks() bool                                   { return !d.isRepairing }
 func (d *fakeDisk) StateWanted() (blockstore.ID, bool)                       { return d.final, false }
 func (*fakeDisk) FetchState(context.Context, func(blockstore.ID) bool) error { return nil }
 func (d *fakeDisk) IsArchive() bool                                          { return d.isArchive }
+
+func (d *fakeDisk) KeepAsFirstState(_ blockstore.ID, in *bufio.Reader) error {
+	if d.kept == nil {
+		return nil
+	}
+	return d.kept.Save(in, func(blockstore.ID) bool { return d.kept.Block() == blockstore.ID{} })
+}
 
 func (d *fakeDisk) Retention() engineapi.Retention {
 	return engineapi.Retention{FirstBlock: d.firstKept.Load()}
@@ -234,4 +242,22 @@ func TestAnArchivesEngineAnswersForTheBlocksThatItsNodeHasLost(t *testing.T) {
 	var logs []any
 	Want(t, "error", r.call(&logs, "eth_getLogs", jsonObject{"fromBlock": "earliest"}), nil)
 	Want(t, "the logs since the earliest block", len(logs), 6)
+}
+
+// Release 6 kept no first state, and replaced the copy with which the archive had begun.
+// Guarantees: G56.
+func TestAnArchiveWithoutItsFirstStateTakesThatFromItsEngine(t *testing.T) {
+	r := newRebuildCase(t, true)
+	r.keepOnlyFrom(2)
+	r.disk.final, r.disk.kept = r.idAt(6), copies.NewStateFile(disk.OS, t.TempDir())
+	var running sync.WaitGroup
+	running.Go(func() { r.engine.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	eventually(t, "a first state is kept", func() error {
+		if r.disk.kept.Block() == (blockstore.ID{}) {
+			return errors.New("there is none")
+		}
+		return nil
+	})
+	Want(t, "its block", r.disk.kept.Block(), r.idAt(2))
 }

@@ -88,16 +88,14 @@ func (d *Store) FirstStates() []*copies.StateFile {
 }
 
 // KeepAsFirstState implements geth.Disk.
-func (d *Store) KeepAsFirstState() error {
+func (d *Store) KeepAsFirstState(id blockstore.ID, in *bufio.Reader) error {
 	s := &d.firstStates
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.isLoaded = false
-	return d.state.Read(func(id blockstore.ID, in *bufio.Reader) error {
-		dir := filepath.Join(d.node.DataDir, archiveStatesDir, fmt.Sprint(id.Number))
-		if err := disk.MakeDir(disk.OS, dir); err != nil {
-			return err
-		}
-		return copies.NewStateFile(disk.OS, dir).Save(in, func(blockstore.ID) bool { return true })
-	})
+	dir := filepath.Join(d.node.DataDir, archiveStatesDir, fmt.Sprint(id.Number))
+	if err := disk.MakeDir(disk.OS, dir); err != nil {
+		return err
+	}
+	return copies.NewStateFile(disk.OS, dir).Save(in, func(blockstore.ID) bool { return true })
 }
