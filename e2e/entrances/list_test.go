@@ -74,7 +74,7 @@ func methods(yield func(name, params string) bool) {
 }
 
 // polls are the methods that wait for their client's rate at a gateway, instead of being refused.
-var polls = strings.Fields(`eth_getTransactionByHash eth_getTransactionReceipt eth_subscribe eth_unsubscribe`)
+var polls = strings.Fields(`eth_getTransactionCount eth_getTransactionByHash eth_getTransactionReceipt eth_subscribe eth_unsubscribe`)
 
 // routes has every HTTP request that any role serves, but for JSON-RPC, and those that only get a redirect or an error.
 // TestEveryWayInIsCharged has the requests that no handler sees.

@@ -204,6 +204,7 @@ func (e *endpoint) server() *jsonrpc.Server {
 		},
 		Companions:   jsonrpc.Methods{"eth_blockNumber": e.patiently(e.sharedBlockNumber), "eth_chainId": methods["eth_chainId"]},
 		Polls:        pacedPolls,
+		PollsEndWith: map[string]string{"eth_getTransactionCount": "latest"},
 		Unrepeatable: api.ChangesFilter,
 		ParamBytes:   api.TakesABundle,
 	}

@@ -29,7 +29,7 @@ const (
 // pacedPolls are the polls that wait for their client's rate limit. Beyond it, eth_blockNumber is sharedBlockNumber.
 var pacedPolls = map[string]time.Duration{
 	"eth_getTransactionByHash": pollTimeout, "eth_getTransactionReceipt": pollTimeout,
-	"eth_subscribe": pollTimeout, "eth_unsubscribe": pollTimeout,
+	"eth_subscribe": pollTimeout, "eth_unsubscribe": pollTimeout, "eth_getTransactionCount": pollTimeout,
 }
 
 // isPoll reports whether a call is one that wallets make while they wait.

@@ -104,6 +104,7 @@ func newReadRig(t *testing.T) *readRig {
 			return hexutil.Uint64(promisedBlock), nil
 		},
 		"keelhaul_isIndexedFrom":   answer(func() any { return r.isIndexed.Load() }),
+		"eth_getTransactionCount":  answer(func() any { return hexutil.Uint64(0) }),
 		"keelhaul_isLatestPayment": answer(func() any { return false }),
 		"keelhaul_hasReached": answer(func() any {
 			late := r.lateLeg.Load()

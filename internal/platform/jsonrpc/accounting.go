@@ -158,7 +158,7 @@ func (d *dispatcher) charge(m *message, units int) {
 	m.client = d.client
 	if units == len(m.calls) {
 		for i := range m.calls {
-			if c := &m.calls[i]; c.err == nil && d.server.Polls[string(c.method)] > 0 {
+			if c := &m.calls[i]; c.err == nil && d.server.isPoll(c) {
 				c.pollWait = d.server.Polls[string(c.method)]
 				units--
 			}
@@ -178,6 +178,15 @@ func (d *dispatcher) charge(m *message, units int) {
 			c.err = refusal.RateLimited
 		}
 	}
+}
+
+// isPoll reports whether a call that has not started is one of the Polls.
+func (s *Server) isPoll(c *call) bool {
+	if s.Polls[string(c.method)] <= 0 {
+		return false
+	}
+	last, isNeeded := s.PollsEndWith[string(c.method)]
+	return !isNeeded || len(c.params) > 0 && string(c.params[len(c.params)-1].GetStringBytes()) == last
 }
 
 // allowances names the methods with which clients wait for verdicts, at any node.

@@ -87,6 +87,8 @@ type Server struct {
 	// Polls names the Methods that clients call again and again while they wait, and says for how long a call may wait
 	// for its client's rate limit. They are charged to ratelimit.ForPolls.
 	Polls map[string]time.Duration
+	// PollsEndWith has, for some of the Polls, the string that a call's last parameter must be. Other calls of them do not wait.
+	PollsEndWith map[string]string
 	// Unrepeatable names the Methods whose result a second call cannot get again. If there is no room for such a result,
 	// the call's outcome is unknown, because a refusal would say that it had no effect.
 	Unrepeatable map[string]bool
