@@ -46,6 +46,8 @@ type past struct {
 	// pruned and away list the names of nodes. hasGap means that the chain's index of pruned blocks lacks block 5.
 	pruned, away string
 	hasGap       bool
+	// countErr is the chain's answer when it is asked for the sender's nonce.
+	countErr error
 }
 
 var (
@@ -81,7 +83,7 @@ func (p past) chain() jsonrpc.Methods {
 		"eth_getTransactionReceipt": found, "eth_getTransactionByHash": found, "keelhaul_getLegBlock": block,
 		"eth_blockNumber": always("0x8", nil), "eth_getHeaderByNumber": always(struct{}{}, nil),
 		"keelhaul_hasReached": always(true, nil), "keelhaul_isLatestPayment": always(false, nil),
-		"eth_getTransactionCount": always(hexutil.Uint64(p.nextNonce()), nil),
+		"eth_getTransactionCount": always(hexutil.Uint64(p.nextNonce()), p.countErr),
 	}
 }
 
@@ -625,4 +627,21 @@ func TestAGatewayThatHasHeardNobodyDoesNotSayThatNoBlockIsFinal(t *testing.T) {
 	if strings.Contains(slots, "finalBlock") {
 		t.Errorf("the answer names a final block: %s", slots)
 	}
+}
+
+func TestASpentNonceIsNotTakenForFreeIfItsChainFailsToSay(t *testing.T) {
+	answer := func(countErr error) string {
+		p := past{isReplaced: true, refused: refusal.ChainLagging, nonces: protocol.NoncesUnknown, countErr: countErr}
+		return p.start(t).post("/", "keelhaul_promise", `[{"txs":[`+quoted(oldTx)+`]}]`).gist()
+	}
+	if got := answer(nil); got != "nonce_too_low" {
+		t.Fatalf("the answer is %s although the chain tells the nonce", got)
+	}
+	got := answer(refusal.Unavailable)
+	knownbug.Expect(t, 5090, func() error {
+		if got == "chain_lagging" {
+			return errors.New("a request whose nonce is spent gets chain_lagging")
+		}
+		return nil
+	})
 }

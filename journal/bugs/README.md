@@ -1395,6 +1395,7 @@ The command removes the last four from a bug that is no longer open.
 | 5062 | [The renewal of a missed leg silently loses its cover](5062-a-renewed-leg-loses-its-cover.md) | fixed |
 | 5063 | [`replace` sends one side of two swaps alone, if the counterparty has chosen their fees](5063-replace-sends-one-side-of-two-swaps.md) | fixed |
 | 5064 | [At its rate limit, ethers' `wait` throws `rate_limited` for a payment that is made](5064-ethers-wait-throws-rate-limited.md) | fixed |
+| 5090 | [While the chains are closed after an override, answers are late and vague](5090-late-answers-after-an-override.md) | open |
 | 5150 | [Connections that a node had forgotten failed calls long after its restart](5150-forgotten-connections-fail-later-calls.md) | fixed |
 | 5151 | [The simulation's judge took a paid claim for a paid split](5151-the-judge-took-a-paid-claim-for-a-split.md) | fixed |
 | 5152 | [`admin replace` still forgot the engine of a chain that was added later](5152-replace-forgets-an-added-chains-engine.md) | fixed |
