@@ -68,7 +68,8 @@ func (k *Keeper) Describe() (c api.Copy, hasCaughtUp bool) {
 		return c, false
 	}
 	last, due := k.holding.noteFinal(time.Now(), final.Number)
-	c.Final, c.Through = uint64(final.Number), uint64(last)
-	c.IsWhole = due == 0 || k.holding.reaches(due)
+	start := k.Genesis.Chains[k.Genesis.ChainByName(k.Chain)].BroughtNumber
+	c.Final, c.Through = uint64(final.Number), uint64(max(last, start))
+	c.IsWhole = due <= start || k.holding.reaches(due)
 	return c, c.IsWhole || k.hasAskedInVain.Load()
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func TestWhileAChainIsDownANewKeeperCatchesUpOnlyWithAnothersCopy(t *testing.T) {
@@ -50,4 +51,16 @@ func TestWhileAChainIsDownANewKeeperCatchesUpOnlyWithAnothersCopy(t *testing.T) 
 			t.Fatalf("beside a whole copy, this one is %+v", held)
 		}
 	})
+}
+
+func TestAnEmptyCopyIsWholeUntilAJoinedChainHasAFinalBlockOfItsOwn(t *testing.T) {
+	const brought = 1000
+	for final, isWhole := range map[promise.BlockNumber]bool{brought: true, brought + 1: false} {
+		c := newSource(t).keeperConfig()
+		c.Genesis.Chains[0].BroughtNumber = brought
+		c.Final = func() (blockstore.ID, bool) { return blockstore.ID{Number: final}, true }
+		if held, hasCaughtUp := NewKeeper(c).Describe(); held.IsWhole != isWhole || hasCaughtUp != isWhole || held.Through != brought {
+			t.Errorf("with the final block %d, the copy is %+v", final, held)
+		}
+	}
 }
