@@ -1401,5 +1401,6 @@ The command removes the last four from a bug that is no longer open.
 | 5152 | [`admin replace` still forgot the engine of a chain that was added later](5152-replace-forgets-an-added-chains-engine.md) | fixed |
 | 5153 | [The files that a command said to copy were too few](5153-the-printed-files-were-too-few.md) | fixed |
 | 5154 | [A chain that joined with its block numbers blocked changes of members until its first block](5154-a-numbered-chain-blocked-changes-of-members.md) | fixed |
+| 5155 | [After the upgrade, a payout that another had withdrawn could be redeemed again](5155-payouts-of-release-6-were-redeemed-twice.md) | fixed |
 
 <!-- end of generated -->

@@ -126,7 +126,34 @@ func TestUnderRelease6AnyAccountWithdrawsAndIsThenForgiven(t *testing.T) {
 	g.EndBlock(g.OperatorTxOf(record.StartRelease, 7, common.Address{}))
 	wantAvailable(t, g, 50, 0)
 	payOutTo(g, rulestest.Bob, 7)
-	wantAvailable(t, g, 57, 7)
+	wantAvailable(t, g, 50, 7)
+}
+
+// Guarantees: G51.
+func TestPayoutsFromBeforeRelease7ShareOnlyTheSupplyOfThatTime(t *testing.T) {
+	g := joinedGame(t, genesis.Release6).Game
+	payOutTo(g, rulestest.Alice, 60)
+	// Alice has passed 50 wei on.
+	g.Transit.Chains[ferrow].Book.Withdrawals.Add(transit.Withdrawal{Block: 1, From: common.Address{0xd}, Amount: uint256.Int{50}})
+	payOutTo(g, rulestest.Bob, 80)
+	payOutTo(g, common.Address{0xc}, 1)
+	g.Body.MayStart = genesis.Release7
+	g.EndBlock(g.OperatorTxOf(record.StartRelease, 7, common.Address{}))
+	wantAvailable(t, g, 60, 80)
+
+	payOutTo(g, rulestest.Alice, 9)
+	payOutTo(g, rulestest.Bob, 5)
+	wantAvailable(t, g, 69, 85)
+	withdraw(g, withdrawalOf(g, ferrow, 1, 25), withdrawalOf(g, ferrow, 2, 30))
+	wantAvailable(t, g, 9+41, 30)
+	transfer := g.TransferOf(ferrow, 3, 10)
+	g.EndBlock(g.DepositOf(record.DepositEscrow, 10, transfer, nil))
+	g.SealTransfer(ferrow, transfer)
+	g.EndBlock()
+	wantAvailable(t, g, 9+31, 20)
+	withdraw(g, withdrawalOf(g, ferrow, 4, 21))
+	payOutTo(g, rulestest.Bob, 3)
+	wantAvailable(t, g, 9+11, 3)
 }
 
 // Guarantees: G51.

@@ -38,6 +38,8 @@ type Book struct {
 	// RedeemsByAddress is set from release 7 on, if the chain has brought its own ether. Only then has it Adjustments.
 	RedeemsByAddress bool         `rlp:"optional"`
 	Adjustments      []Adjustment `rlp:"optional"`
+	// SharedSupply is what the shares of its addresses can still redeem together.
+	SharedSupply uint256.Int `rlp:"optional"`
 
 	lasting lastingSums
 }

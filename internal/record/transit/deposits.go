@@ -114,9 +114,9 @@ func (t *Transit) Land(g *genesis.Genesis, chain int, block promise.BlockNumber,
 			continue
 		}
 		d := c.Awaited[i]
-		d.Amount = least(d.Amount, least(t.Supply(g, chain), c.Redeemable(d.From)))
+		d.Amount = least(d.Amount, t.Supply(g, chain))
 		if c.Book != nil { // The payer's balance may be staged already, with this amount in it.
-			d.Amount, d.Block = least(d.Amount, t.Unreturned(g, chain)), block
+			d.Amount, d.Block = c.provide(d.From, least(d.Amount, t.Unreturned(g, chain))), block
 		}
 		c.Deposited.Add(&c.Deposited, &d.Amount)
 		c.endAwaitedUpTo(&d)

@@ -11,22 +11,35 @@ import (
 // Nothing tells a chain's own ether from what payouts have brought to it. So from release 7 on, an address of such a chain can
 // redeem only what was paid out to that address, less what it has brought to the ledger since. That sum is worked out from the
 // Book's lists, and so follows whatever a recovery undoes in them.
+//
+// Before that release an address could redeem another's payout. So the sums may then exceed the supply, and nothing tells whose is spent.
+// They become *shares* in that supply, which is all that they can redeem together, so that no later payout pays for them.
 
 // An Adjustment is a part of an address's redeemable sum that no other list shows.
 type Adjustment struct {
 	Address common.Address
-	// Forgiven is what the address took beyond its payouts under release 6. Taken is a refund, or withdrawals that the logs have dropped.
-	Forgiven, Taken uint256.Int
+	// Given is what the address took beyond its payouts under release 6. Taken is a refund, or withdrawals that the logs have dropped.
+	Given, Taken uint256.Int
+	// Shared has moved from its sum to its share, and Drawn has moved back.
+	Shared, Drawn uint256.Int
 }
 
-// sums has what addresses have been given and have taken. Forgiven amounts count as given.
-type sums map[common.Address]struct{ given, taken uint256.Int }
+// sums adds up the payouts, takings and adjustments of each address.
+type sums map[common.Address]Adjustment
 
-func (s sums) add(address common.Address, given, taken uint256.Int) {
+func (s sums) add(a Adjustment) {
+	sum := s[a.Address]
+	sum.Given.Add(&sum.Given, &a.Given)
+	sum.Taken.Add(&sum.Taken, &a.Taken)
+	sum.Shared.Add(&sum.Shared, &a.Shared)
+	sum.Drawn.Add(&sum.Drawn, &a.Drawn)
+	s[a.Address] = sum
+}
+
+// own returns an address's sum, without its share.
+func (s sums) own(address common.Address) uint256.Int {
 	sum := s[address]
-	sum.given.Add(&sum.given, &given)
-	sum.taken.Add(&sum.taken, &taken)
-	s[address] = sum
+	return excess(*sum.Given.Add(&sum.Given, &sum.Drawn), *sum.Taken.Add(&sum.Taken, &sum.Shared))
 }
 
 // lastingSums adds up the first items of Book.Log and Book.Adjustments, which only grow, so that no block or query reads them all.
@@ -36,12 +49,12 @@ type lastingSums struct {
 }
 
 // visitUnsummed reports the payouts and adjustments that b.lasting lacks.
-func (b *Book) visitUnsummed(visit func(address common.Address, given, taken uint256.Int)) {
+func (b *Book) visitUnsummed(visit func(Adjustment)) {
 	for _, p := range b.Log[b.lasting.payouts:] {
-		visit(p.To, p.Amount, uint256.Int{})
+		visit(Adjustment{Address: p.To, Given: p.Amount})
 	}
 	for _, a := range b.Adjustments[b.lasting.adjustments:] {
-		visit(a.Address, a.Forgiven, a.Taken)
+		visit(a)
 	}
 }
 
@@ -54,15 +67,15 @@ func (b *Book) updateLastingSums() {
 }
 
 // visitTaken reports the landed deposits and the listed withdrawals.
-func (c *Chain) visitTaken(visit func(address common.Address, given, taken uint256.Int)) {
+func (c *Chain) visitTaken(visit func(Adjustment)) {
 	for i := range c.Landed {
-		visit(c.Landed[i].From, uint256.Int{}, c.Landed[i].Amount)
+		visit(Adjustment{Address: c.Landed[i].From, Taken: c.Landed[i].Amount})
 	}
 	ws := &c.Book.Withdrawals
 	for _, list := range [][]Withdrawal{ws.Logs[0], ws.Logs[1], ws.Waiting} {
 		for i := range list {
 			if !list[i].Credited.IsZero() {
-				visit(list[i].From, uint256.Int{}, list[i].Credited)
+				visit(Adjustment{Address: list[i].From, Taken: list[i].Credited})
 			}
 		}
 	}
@@ -74,9 +87,9 @@ func (c *Chain) sumsOf(addresses []common.Address) sums {
 	for _, address := range addresses {
 		found[address] = c.Book.lasting.sums[address]
 	}
-	visit := func(address common.Address, given, taken uint256.Int) {
-		if _, isWanted := found[address]; isWanted {
-			found.add(address, given, taken)
+	visit := func(a Adjustment) {
+		if _, isWanted := found[a.Address]; isWanted {
+			found.add(a)
 		}
 	}
 	c.Book.visitUnsummed(visit)
@@ -92,15 +105,36 @@ func (c *Chain) Redeemable(address common.Address) uint256.Int {
 	if !c.RedeemsByAddress() {
 		return ledger.MaxAmount
 	}
-	return c.sumsOf([]common.Address{address}).rest(address)
+	return c.rest(c.sumsOf([]common.Address{address}), address)
 }
 
 // rest returns what an address can still redeem. A nil sums sets no bound.
-func (s sums) rest(address common.Address) uint256.Int {
+func (c *Chain) rest(s sums, address common.Address) uint256.Int {
 	if s == nil {
 		return ledger.MaxAmount
 	}
-	return excess(s[address].given, s[address].taken)
+	rest := s.own(address)
+	return *rest.Add(&rest, new(least(excess(s[address].Shared, s[address].Drawn), c.Book.SharedSupply)))
+}
+
+// draw moves to an address's sum what that lacks of an amount, which must be within its rest.
+func (c *Chain) draw(s sums, address common.Address, amount uint256.Int) {
+	if a := (Adjustment{Address: address, Drawn: excess(amount, s.own(address))}); !a.Drawn.IsZero() {
+		c.Book.SharedSupply.Sub(&c.Book.SharedSupply, &a.Drawn)
+		c.Book.Adjustments = append(c.Book.Adjustments, a)
+		s.add(a)
+	}
+}
+
+// provide returns how much of an amount an address can redeem, and draws that. The caller must then list it as taken.
+func (c *Chain) provide(address common.Address, amount uint256.Int) uint256.Int {
+	if !c.RedeemsByAddress() {
+		return amount
+	}
+	s := c.sumsOf([]common.Address{address})
+	amount = least(amount, c.rest(s, address))
+	c.draw(s, address, amount)
+	return amount
 }
 
 // sumsOfWaiting returns the sums of the senders of the waiting withdrawals, or nil if those are not bounded.
@@ -126,14 +160,33 @@ func (t *Transit) RedeemByAddress(g *genesis.Genesis) {
 			continue
 		}
 		c.Book.RedeemsByAddress = true
-		var takers []common.Address
-		c.visitTaken(func(address common.Address, _, _ uint256.Int) { takers = append(takers, address) })
-		found := c.sumsOf(takers)
-		for _, address := range takers {
-			if over := excess(found[address].taken, found[address].given); !over.IsZero() {
-				c.Book.Adjustments = append(c.Book.Adjustments, Adjustment{Address: address, Forgiven: over})
+		var addresses []common.Address
+		all := sums{}
+		visit := func(a Adjustment) {
+			if _, isListed := all[a.Address]; !isListed {
+				addresses = append(addresses, a.Address)
 			}
-			delete(found, address)
+			all.add(a)
+		}
+		c.Book.visitUnsummed(visit)
+		c.visitTaken(visit)
+		var total uint256.Int
+		for _, address := range addresses {
+			total.Add(&total, new(all.own(address)))
+		}
+		supply := t.Unreturned(g, chain)
+		isShort := total.Gt(&supply)
+		if isShort {
+			c.Book.SharedSupply = supply
+		}
+		for _, address := range addresses {
+			a := Adjustment{Address: address, Given: excess(all[address].Taken, all[address].Given)}
+			if isShort {
+				a.Shared = all.own(address)
+			}
+			if a != (Adjustment{Address: address}) {
+				c.Book.Adjustments = append(c.Book.Adjustments, a)
+			}
 		}
 	}
 }
@@ -145,10 +198,10 @@ func (c *Chain) keepTaken(log []Withdrawal) {
 	}
 	dropped := sums{}
 	for i := range log {
-		dropped.add(log[i].From, uint256.Int{}, log[i].Credited)
+		dropped.add(Adjustment{Address: log[i].From, Taken: log[i].Credited})
 	}
 	for _, address := range sendersOf(log) {
-		c.noteTaken(address, dropped[address].taken)
+		c.noteTaken(address, dropped[address].Taken)
 		delete(dropped, address)
 	}
 }

@@ -37,7 +37,7 @@ func (t *Transit) Refundable(g *genesis.Genesis, chain int) (amount uint256.Int)
 
 // Refund moves a refundable amount to its owner's balance.
 func (c *Chain) Refund(l *ledger.Ledger, owner common.Address, amount uint256.Int) {
-	c.noteTaken(owner, least(amount, c.Redeemable(owner)))
+	c.noteTaken(owner, c.provide(owner, amount))
 	c.Stray.Sub(&c.Stray, &amount)
 	c.Deposited.Add(&c.Deposited, &amount)
 	l.Return(owner, amount)

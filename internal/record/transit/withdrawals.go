@@ -169,8 +169,9 @@ func (t *Transit) PayWithdrawals(g *genesis.Genesis, l *ledger.Ledger) {
 				break
 			}
 			if redeemable != nil {
-				part = least(part, redeemable.rest(w.From))
-				redeemable.add(w.From, uint256.Int{}, part)
+				part = least(part, c.rest(redeemable, w.From))
+				c.draw(redeemable, w.From, part)
+				redeemable.add(Adjustment{Address: w.From, Taken: part})
 			}
 			w.Credited.Add(&w.Credited, &part)
 			c.Deposited.Add(&c.Deposited, &part)
@@ -205,7 +206,7 @@ func (c *Chain) endWaits(height uint64, isLeaving bool) {
 	kept, redeemable := 0, c.sumsOfWaiting()
 	ws.Waiting = slices.DeleteFunc(ws.Waiting, func(w Withdrawal) bool {
 		lacksPromise := w.PromiseBy != 0 && height >= w.PromiseBy
-		isBeyondItsSum := w.PromiseBy == 0 && redeemable.rest(w.From) == uint256.Int{}
+		isBeyondItsSum := w.PromiseBy == 0 && c.rest(redeemable, w.From) == uint256.Int{}
 		if w.Credited != w.Amount && !lacksPromise && !isBeyondItsSum && !isLeaving && kept < maxWaiting {
 			kept++
 			return false
