@@ -73,6 +73,8 @@ type Survey struct {
 	unopened []chainDir
 	// archiveOracles names the oracles that prune nothing.
 	archiveOracles []string
+	// strayGateways has the data directories of gateways that the configuration does not list.
+	strayGateways []string
 	// importRoots has the configurations and backups, and imports the directory of the state that each chain has brought.
 	importRoots []string
 	imports     map[string]string
@@ -276,6 +278,10 @@ func (s *Survey) openDataDir(dir string, owner manifest.Manifest) error {
 		s.chainsSeen = append(s.chainsSeen, slices.DeleteFunc(saved.Chains, func(c genesis.Chain) bool { return c.Name != name })...)
 		s.unopened = append(s.unopened, chainDir{path: dir, chain: name})
 		return errors.Join(err, s.readPages(dir))
+	case config.Gateway:
+		if !slices.Contains(s.Network.Names(config.Gateway), owner.Node) {
+			s.strayGateways = append(s.strayGateways, dir)
+		}
 	case config.Oracle:
 		isArchive, err := verdictstore.IsKeptForGood(s.FS, dir)
 		if isArchive {

@@ -10,10 +10,12 @@ package unrecorded
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -21,6 +23,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/promise"
 )
+
+var errStalled = errors.New("the disk does not answer, so receipts wait in memory until it does")
 
 // An Answer is the part of the leader's answer from which a receipt can be built. It shares that message's memory.
 type Answer struct {
@@ -83,6 +87,9 @@ func New(fsys disk.FS, dataDir string, maxBytes int64) *Keeper {
 
 // Start takes over the files of earlier processes. Until stop is called, the Keeper then writes the receipts and claims the lost ones.
 // Start must precede Hear. A failing disk stops neither the gateway nor the claims of its last receipts.
+//
+// The function stop waits for a stalled disk. To give up would lose the waiting receipts, and Linux ends no process while one of
+// its threads is in such a write.
 func (k *Keeper) Start(ctx context.Context, log *slog.Logger, claim func(context.Context, *Answer) error) (stop func()) {
 	saved, err := readMarks(k.fsys, k.dir)
 	if err != nil {
@@ -93,7 +100,17 @@ func (k *Keeper) Start(ctx context.Context, log *slog.Logger, claim func(context
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var running sync.WaitGroup
 	running.Go(func() { w.appendUntil(ctx) })
-	running.Go(func() { w.maintainUntil(ctx) })
+	begun := make(chan struct{})
+	running.Go(func() {
+		w.warn(w.beginVolume())
+		close(begun)
+		w.maintainUntil(ctx)
+	})
+	select {
+	case <-begun:
+	case <-time.After(maxStartWait):
+		w.warn(errStalled)
+	}
 	running.Go(func() { (&claimer{Keeper: k, log: log, claim: claim}).run(ctx) })
 	return func() {
 		cancel()

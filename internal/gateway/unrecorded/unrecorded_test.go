@@ -303,3 +303,38 @@ func TestAFullOrStalledDiskHoldsUpNoAnswerAndLosesNoClaim(t *testing.T) {
 		})
 	}
 }
+
+// startStalled starts a Keeper on a disk whose writes wait until heal is called.
+func startStalled(t *testing.T, fsys disk.FS) (r *rig, heal func()) {
+	stall, heal := context.WithTimeout(t.Context(), time.Hour)
+	return start(t, faultyFS{fsys, func() error { <-stall.Done(); return nil }}, "/"), heal
+}
+
+func TestAGatewayStartsOnAStalledDiskAndWritesOnceThatHeals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys, began := memfs.New(), time.Now()
+		r, heal := startStalled(t, fsys)
+		r.give(1)
+		if waited := time.Since(began); waited > maxStartWait {
+			t.Errorf("the first answer has waited %v", waited)
+		}
+		time.Sleep(time.Minute)
+		heal()
+		time.Sleep(2 * syncEvery)
+		wantClaims(t, "once the disk has healed", start(t, fsys.PowerCut(0, 0), "/").claimedAfter(1000), claims{1: 1})
+	})
+}
+
+func TestAGatewayStopsOnAStalledDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := startStalled(t, memfs.New())
+		began := time.Now()
+		r.stop()
+		knownbug.Expect(t, 5202, func() error {
+			if time.Since(began) > time.Minute {
+				return errors.New("the stop waits for the disk")
+			}
+			return nil
+		})
+	})
+}

@@ -15,6 +15,8 @@ import (
 const (
 	// maxWait is the longest that an answer waits for its receipt to be written, so that a stalled disk stops no gateway.
 	maxWait = 2 * time.Millisecond
+	// maxStartWait is the longest that a gateway's start waits for the first volume, for the same reason.
+	maxStartWait = time.Second
 	// syncEvery is the pause between syncs. A power cut can take the receipts since the last.
 	syncEvery = 100 * time.Millisecond
 	// tidyEvery is how often the marks are saved, the volumes are pruned, and a disk that has failed is tried again.
@@ -110,7 +112,6 @@ type writer struct {
 func newWriter(k *Keeper, log *slog.Logger) *writer {
 	w := &writer{Keeper: k, log: log, sizes: map[uint64]int64{}, saved: k.marks}
 	w.saved.Lost = slices.Clone(k.marks.Lost)
-	w.warn(w.beginVolume())
 	return w
 }
 
