@@ -157,6 +157,50 @@ func TestPayoutsFromBeforeRelease7ShareOnlyTheSupplyOfThatTime(t *testing.T) {
 }
 
 // Guarantees: G51.
+func TestASuccessorRevokesTheForgivenessOfWhatItUndoes(t *testing.T) {
+	takings := map[string]func(*rulestest.Game){
+		"withdrawal": func(g *rulestest.Game) { withdraw(g, withdrawalOf(g, ferrow, 0, 70)) },
+		"deposit": func(g *rulestest.Game) {
+			transfer := g.TransferOf(ferrow, 0, 70)
+			g.EndBlock(g.DepositOf(record.DepositEscrow, 70, transfer, nil))
+			g.SealTransfer(ferrow, transfer)
+			g.EndBlock()
+		},
+	}
+	for name, take := range takings {
+		t.Run(name, func(t *testing.T) {
+			old := paidOutGame(t, genesis.Release6)
+			head := old.Headers[ferrow]
+			take(old)
+			old.Body.MayStart = genesis.Release7
+			old.EndBlock(old.OperatorTxOf(record.StartRelease, 7, common.Address{}))
+			wantAvailable(t, old, 30, 0)
+			g := succeed(t, old, 1000, survivorAt(0, head))
+			g.EndBlock()
+			wantAvailable(t, g, 60, 40)
+		})
+	}
+}
+
+// Guarantees: G51.
+func TestASuccessorKeepsTheForgivenessOfWhatSurvives(t *testing.T) {
+	old := paidOutGame(t, genesis.Release6)
+	withdraw(old, withdrawalOf(old, ferrow, 0, 70))
+	old.Body.MayStart = genesis.Release7
+	old.EndBlock(old.OperatorTxOf(record.StartRelease, 7, common.Address{}))
+	payOutTo(old, rulestest.Bob, 7)
+	head := old.Headers[ferrow]
+	withdraw(old, withdrawalOf(old, ferrow, 1, 7))
+	wantAvailable(t, old, 30, 0)
+	remains := survivorAt(70, head)
+	remains.Survivor.Proven = head.Number
+	remains.Survivor.Account = func(common.Address) (uint64, uint256.Int) { return 1, uint256.Int{70} }
+	g := succeed(t, old, 1000, remains)
+	g.EndBlock()
+	wantAvailable(t, g, 30, 7)
+}
+
+// Guarantees: G51.
 func TestInASuccessorAnAddressesSumFollowsTheSurvivingBlocks(t *testing.T) {
 	old := paidOutGame(t, genesis.Release7)
 	head := old.Headers[ferrow]

@@ -8,6 +8,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -40,6 +41,8 @@ type Book struct {
 	Adjustments      []Adjustment `rlp:"optional"`
 	// SharedSupply is what the shares of its addresses can still redeem together.
 	SharedSupply uint256.Int `rlp:"optional"`
+	// ForgivenUpTo is the chain's last block with a withdrawal or deposit that had no such bound.
+	ForgivenUpTo promise.BlockNumber `rlp:"optional"`
 
 	lasting lastingSums
 }

@@ -1,11 +1,14 @@
 package transit
 
 import (
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // Nothing tells a chain's own ether from what payouts have brought to it. So from release 7 on, an address of such a chain can
@@ -159,7 +162,7 @@ func (t *Transit) RedeemByAddress(g *genesis.Genesis) {
 		if !g.Chains[chain].HasBroughtState() || c.Book.RedeemsByAddress {
 			continue
 		}
-		c.Book.RedeemsByAddress = true
+		c.Book.RedeemsByAddress, c.Book.ForgivenUpTo = true, c.lastBlockTaken()
 		var addresses []common.Address
 		all := sums{}
 		visit := func(a Adjustment) {
@@ -189,6 +192,38 @@ func (t *Transit) RedeemByAddress(g *genesis.Genesis) {
 			}
 		}
 	}
+}
+
+// lastBlockTaken returns the last block with a deposit or withdrawal that has brought ether to the ledger.
+func (c *Chain) lastBlockTaken() (last promise.BlockNumber) {
+	for i := range c.Landed {
+		last = max(last, c.Landed[i].Block)
+	}
+	ws := &c.Book.Withdrawals
+	for _, w := range slices.Concat(ws.Logs[0], ws.Logs[1], ws.Waiting) {
+		if !w.Credited.IsZero() {
+			last = max(last, w.Block)
+		}
+	}
+	return last
+}
+
+// revokeForgiveness takes back what was forgiven for the deposits and withdrawals that a recovery undoes. That ether returns to
+// the supply of the shares, out of which it came.
+func (c *Chain) revokeForgiveness(undone []Deposit, head promise.BlockNumber) {
+	b, sumOf := c.Book, sums{}
+	for _, d := range undone {
+		if d.Block <= b.ForgivenUpTo {
+			sumOf.add(Adjustment{Address: d.From, Taken: d.Amount})
+		}
+	}
+	for i := range b.Adjustments { // At most one of an address has a Given.
+		a := &b.Adjustments[i]
+		revoked := least(a.Given, sumOf[a.Address].Taken)
+		a.Given.Sub(&a.Given, &revoked)
+		b.SharedSupply.Add(&b.SharedSupply, &revoked)
+	}
+	b.ForgivenUpTo, b.lasting = min(b.ForgivenUpTo, head), lastingSums{}
 }
 
 // keepTaken adds one adjustment for each address that a log, which is about to be dropped, has credited.

@@ -111,6 +111,7 @@ func (s *Succession) Continue(survivors []*Survivor) []Outcome {
 		outcomes[chain].Repeated, outcomes[chain].Unlogged = s.undoPayouts(chain, payments.Decode(survivor.Head.Payments).PayoutCount)
 		c.creditUpTo(survivor)
 		undone[chain] = append(c.undoDeposits(survivor), c.continueWithdrawals(survivor)...)
+		c.revokeForgiveness(undone[chain], survivor.Head.Number)
 		s.landTransfers(chain, survivor)
 	}
 	for chain, survivor := range survivors { // Only now has the ledger all deposits, out of which it can take others back.

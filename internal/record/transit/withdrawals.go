@@ -232,7 +232,7 @@ func (c *Chain) continueWithdrawals(s *Survivor) (undone []Deposit) {
 			delete(unknown, w.TxHash)
 		} else if nonce <= w.Nonce || w.Block > s.Proven {
 			c.Deposited.Sub(&c.Deposited, &w.Credited)
-			undone = append(undone, Deposit{From: w.From, Amount: w.Credited, OperatorNonce: noOperatorNonce})
+			undone = append(undone, Deposit{From: w.From, Amount: w.Credited, OperatorNonce: noOperatorNonce, Block: w.Block})
 			return true
 		}
 		return false
