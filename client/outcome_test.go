@@ -401,6 +401,45 @@ func TestAWithdrawalWithLittleCoverIsMade(t *testing.T) {
 	})
 }
 
+// Guarantees: G51.
+func TestAWithdrawalOfOwnEtherCountsThoseThatAreNotFinal(t *testing.T) {
+	for name, c := range map[string]struct {
+		finalAfter time.Duration
+		amount     int64
+		want       error
+	}{
+		"within the rest": {3 * time.Second, 3, nil}, "beyond it": {3 * time.Second, 4, ErrInsufficientFunds}, "never final": {time.Hour, 3, ErrUnavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				n, finalAt := new(tinyNetwork), time.Now().Add(c.finalAfter)
+				client := clientOf(n.serve(t, jsonrpc.Methods{
+					"keelhaul_getWithdrawals": func(context.Context, jsonrpc.Params) (any, error) {
+						if time.Now().Before(finalAt) {
+							return object{"available": "0xa", "redeemable": "0xa"}, nil
+						}
+						return object{"available": "0x3", "redeemable": "0x3"}, nil
+					},
+					"eth_getTransactionCount": func(_ context.Context, p jsonrpc.Params) (next any, err error) {
+						if string(p[1]) == `"finalized"` && time.Now().Before(finalAt) {
+							return "0x0", nil
+						}
+						n.set(func() { next = hexutil.Uint64(len(n.landed)) })
+						return next, nil
+					},
+				}))
+				if _, err := client.Withdraw(t.Context(), key, WithdrawOptions{Chain: "ferrow", Amount: seven}); err != nil {
+					t.Fatal(err)
+				}
+				_, err := client.Withdraw(t.Context(), key, WithdrawOptions{Chain: "ferrow", Amount: big.NewInt(c.amount)})
+				if isSent := len(n.asked) > 1; !errors.Is(err, c.want) || isSent != (c.want == nil) {
+					t.Errorf("got %v after %d requests; want %v", err, len(n.asked), c.want)
+				}
+			})
+		})
+	}
+}
+
 func TestAWaitEndsOnlyInAFindingOrAsUnknown(t *testing.T) {
 	for reason := refusal.Reason(1); reason < refusal.Count; reason++ {
 		t.Run(reason.String(), func(t *testing.T) {

@@ -98,6 +98,8 @@ type Withdrawals struct {
 	Withdrawals []Withdrawal
 
 	prunedUpTo promise.BlockNumber
+	// hasOwnSum is set if the rest of a withdrawal beyond Available is held, whatever the account's balance.
+	hasOwnSum bool
 }
 
 // Withdrawals returns an account's withdrawals in the final blocks of the chain with that name.
@@ -115,6 +117,7 @@ func (c *Client) readWithdrawals(ctx context.Context, name string, account commo
 	var in struct {
 		Available   hexutil.Big
 		Allowance   *hexutil.Big
+		Redeemable  *hexutil.Big
 		Withdrawals []Withdrawal
 		PrunedUpTo  hexutil.Uint64
 	}
@@ -127,7 +130,7 @@ func (c *Client) readWithdrawals(ctx context.Context, name string, account commo
 	for i := range in.Withdrawals {
 		in.Withdrawals[i].Chain, in.Withdrawals[i].Account = name, account
 	}
-	return Withdrawals{in.Available.ToInt(), in.Allowance.ToInt(), in.Withdrawals, promise.BlockNumber(in.PrunedUpTo)}, nil
+	return Withdrawals{in.Available.ToInt(), in.Allowance.ToInt(), in.Withdrawals, promise.BlockNumber(in.PrunedUpTo), in.Redeemable != nil}, nil
 }
 
 // Withdraw takes ether off a chain, to the key's balance in the ledger, from which Payout takes it to any chain. It returns once
@@ -185,6 +188,8 @@ type withdrawalAttempt struct {
 	// isRepeat is set if the caller has named the nonce.
 	isRepeat    bool
 	maxGasPrice uint64
+	// isNextInRecord is set once the account's earlier transactions are known to be final.
+	isNextInRecord bool
 }
 
 // run signs a transaction only once no earlier one of the call can get a promise.
@@ -215,6 +220,13 @@ func (a *withdrawalAttempt) run(ctx context.Context, w Withdrawal) (Withdrawal, 
 		}
 		a.call.isInDoubt = a.call.mayHaveStrayCopies()
 	}
+	if known.hasOwnSum && !a.isNextInRecord { // Available counts only the final withdrawals and deposits.
+		if err := c.awaitEarlierNonces(ctx, nonceUse{w.Chain, w.Account, w.Nonce}); err != nil {
+			return w, err
+		}
+		a.isNextInRecord = true
+		return a.run(ctx, w)
+	}
 	if w.Amount.Cmp(known.Available) > 0 {
 		return w, &Error{Reason: ErrInsufficientFunds, Message: fmt.Sprintf(
 			"insufficient_funds: this account can withdraw only %s wei from %s, whatever its balance", known.Available, w.Chain)}
@@ -227,6 +239,26 @@ func (a *withdrawalAttempt) run(ctx context.Context, w Withdrawal) (Withdrawal, 
 		err = asUnknown(err) // What is wrong with this transaction, such as its fee, says nothing of another Client's.
 	}
 	return w, err
+}
+
+// awaitEarlierNonces waits until final blocks have all of an account's transactions before a nonce.
+func (c *Client) awaitEarlierNonces(ctx context.Context, use nonceUse) error {
+	if use.nonce == 0 {
+		return nil
+	}
+	end := time.Now().Add(replaceTimeout)
+	for pause := recordPollInterval; time.Now().Before(end); pause = min(pause+pause/8, maxWithdrawalPause) {
+		if isFinal, err := c.isSpent(ctx, nonceUse{use.chain, use.sender, use.nonce - 1}); isFinal || err != nil {
+			return err
+		}
+		if next, err := c.senderNonce(ctx, use.chain, use.sender); err != nil {
+			return err
+		} else if next < use.nonce {
+			return &Error{Reason: ErrNonceTooHigh, Message: fmt.Sprintf("nonce_too_high: the account's next nonce on %s is %d", use.chain, next)}
+		}
+		rpcclient.Sleep(ctx, pause)
+	}
+	return fmt.Errorf("%w: the account's earlier transactions on %s are not final yet, and may use up what it can withdraw", ErrUnavailable, use.chain)
 }
 
 // send signs the withdrawal, and asks for its promise.

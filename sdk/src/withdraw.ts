@@ -64,6 +64,8 @@ export type Withdrawals = {
   available: bigint
   /** Is absent unless the chain has a surety. Any more than that waits until the operator renews the chain's cap. */
   allowance?: bigint
+  /** Is absent unless the chain has its own ether. What is left of the payouts to the account; any more is held. */
+  redeemable?: bigint
   /** Those that wait, and the latest 16 others, each newest first. */
   withdrawals: Withdrawal[]
   /** The last block whose withdrawals the record may no longer list. */
@@ -90,6 +92,7 @@ export class Withdrawer {
     const parse = (all: Wire<Omit<Withdrawals, 'withdrawals'>> & { withdrawals: (Wire<Withdrawal> & { blockNumber: Hex })[] }) => ({
       available: BigInt(all.available),
       ...(all.allowance ? { allowance: BigInt(all.allowance) } : {}),
+      ...(all.redeemable ? { redeemable: BigInt(all.redeemable) } : {}),
       prunedUpTo: BigInt(all.prunedUpTo),
       withdrawals: all.withdrawals.map(({ txHash, status, ...w }) => {
         const amounts = { amount: BigInt(w.amount), credited: BigInt(w.credited) }
@@ -118,10 +121,11 @@ export class Withdrawer {
   }
 
   /** Makes one attempt of a call. It signs a transaction only once no earlier one of the call can get a promise. */
-  private async attempt(signer: LocalAccount, { chain, amount, isRepeat, txHash, maxGasPrice }: Attempt, call: Repeatable<Request>): Promise<Withdrawal> {
+  private async attempt(signer: LocalAccount, given: Attempt, call: Repeatable<Request>): Promise<Withdrawal> {
     const { gateways, fees } = this.services
-    const { available, withdrawals: [listed] } = await this.list(chain, signer.address, call.nonce)
-    if (!isRepeat) call.nonce = BigInt(await gateways.heldNonces.free(chain, signer.address))
+    const { chain, amount, isRepeat, txHash, maxGasPrice, isNextInRecord } = given
+    const { available, redeemable, withdrawals: [listed] } = await this.list(chain, signer.address, call.nonce)
+    if (!isRepeat && !isNextInRecord) call.nonce = BigInt(await gateways.heldNonces.free(chain, signer.address))
     const wanted: Wanted = { chain, account: signer.address, amount, nonce: call.nonce, ...(call.tag ? { tag: call.tag } : {}) }
     if (isRepeat && listed) {
       const isSent = txHash?.toLowerCase() === listed.txHash || call.sent?.txs.some((tx) => keccak256(tx) === listed.txHash) // Its chain need not be asked then.
@@ -144,6 +148,10 @@ export class Withdrawer {
     }
     if (call.isInDoubt && (await gateways.nonce(chain, signer.address)) > call.nonce) return awaitFinalBlock()
     call.isInDoubt = performance.now() - (call.inheritedMs ?? -Infinity) < finalBlockTimeoutMs // Another client's copy may be on its way.
+    if (redeemable !== undefined && !isNextInRecord) {
+      await this.awaitEarlierNonces(wanted) // `available` counts only the final withdrawals and deposits.
+      return this.attempt(signer, { ...given, isNextInRecord: true }, call)
+    }
     if (amount > available)
       throw new KeelhaulError('insufficient_funds', `insufficient_funds: this account can withdraw only ${available} wei from ${chain}, whatever its balance`)
     // A repeat may sign the very transaction whose promise has broken.
@@ -156,6 +164,18 @@ export class Withdrawer {
       // What is wrong with this transaction, such as its fee, says nothing of another client's.
       throw call.isInDoubt && !isReason(error, 'unknown_chain') ? asUnknown(error) : error
     })
+  }
+
+  /** Waits until final blocks have all of an account's transactions before a nonce. */
+  private async awaitEarlierNonces({ chain, account, nonce }: Wanted): Promise<void> {
+    const endMs = performance.now() + finalBlockTimeoutMs
+    for (let pauseMs = firstPauseMs; performance.now() < endMs; pauseMs = Math.min(1.125 * pauseMs, maxPauseMs)) {
+      if (nonce === 0n || (await isSpent(this.services.pool, { chain, sender: account, nonce: Number(nonce) - 1, id: '' }))) return
+      const next = await this.services.gateways.nonce(chain, account)
+      if (next < nonce) throw new KeelhaulError('nonce_too_high', `nonce_too_high: the account's next nonce on ${chain} is ${next}`)
+      await sleep(pauseMs)
+    }
+    throw new KeelhaulError('unavailable', `unavailable: the account's earlier transactions on ${chain} are not final yet, and may use up what it can withdraw`)
   }
 
   async wait(given: Withdrawal, signal?: AbortSignal): Promise<Withdrawal> {
@@ -230,8 +250,8 @@ export class Withdrawer {
   }
 }
 
-/** `isRepeat` is set if the caller has named the nonce. */
-type Attempt = { chain: string; amount: bigint; isRepeat: boolean; txHash: Hash | undefined; maxGasPrice: bigint | undefined }
+/** `isRepeat` is set if the caller has named the nonce, and `isNextInRecord` once the account's earlier transactions are known to be final. */
+type Attempt = { chain: string; amount: bigint; isRepeat: boolean; txHash: Hash | undefined; maxGasPrice: bigint | undefined; isNextInRecord?: true }
 
 /** A wait ends once `signal` aborts, or `performance.now()` reaches `endMs`. */
 type Limits = { signal?: AbortSignal | undefined; endMs?: number }

@@ -128,6 +128,21 @@ test('a withdrawal with little cover is made', async (t) => {
   assert.equal((await connect(await network.serve(t)).withdraw(seven)).receipt?.promise.penalty, 0n)
 })
 
+describe('a withdrawal of own ether counts those that are not final', { concurrency: true }, () => {
+  for (const [amount, reason] of [[3n, undefined], [4n, 'insufficient_funds']] as const)
+    test(`${amount} wei`, async (t) => {
+      const network = new TinyNetwork()
+      let looks = 0 // The first withdrawal is final at the third.
+      const keelhaul = connect(await network.serve(t, {
+        keelhaul_getWithdrawals: () => ({ available: looks < 3 ? 10n : 3n, redeemable: looks < 3 ? 10n : 3n, prunedUpTo: 0n, withdrawals: [] }),
+        eth_getTransactionCount: (_: Address, block: unknown) => (block === 'finalized' && ++looks < 3 ? 0n : BigInt(network.landed.length)),
+      }))
+      await keelhaul.withdraw(seven)
+      assert.equal((await endOf(keelhaul.withdraw({ ...seven, amount })))?.reason, reason)
+      assert.equal(network.asked.length, reason ? 1 : 2)
+    })
+})
+
 describe('a wait ends only in a finding, or as unknown', { concurrency: true }, () => {
   const outages = ['sender_recovering', 'chain_lagging', 'rate_limited', 'overloaded', 'unavailable', 'outcome_unknown']
   for (const reason of new Set(readCases<{ answer: string }>('unknown-outcomes.json').map(({ answer }) => answer)))
