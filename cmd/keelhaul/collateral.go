@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,24 +77,36 @@ func (c *refundCmd) checkIsOwners(ctx context.Context, s *settlementClient, chai
 		return nil
 	}
 	var now collateral
+	if err := s.call(ctx, &now, "keelhaul_collateral"); err != nil || c.Nonce != nil && *c.Nonce < uint64(now.OperatorNonce) {
+		return err
+	}
+	chainID, err := s.chainRedeemingByAddress(ctx, chain)
+	if err != nil || chainID == nil {
+		return err
+	}
+	var owner struct{ Redeemable hexutil.Big }
+	err = s.call(ctx, &owner, "keelhaul_getWithdrawals", *chainID, common.Address(c.To))
+	if left := owner.Redeemable.ToInt(); err == nil && c.Ether.wei.CmpBig(left) > 0 {
+		return fmt.Errorf("%s has its own ether, and only %s ether are left of the payouts to that owner; any more comes out of "+
+			"what others can withdraw, and needs --from-others-payouts", chain, inEther(left))
+	}
+	return err
+}
+
+// chainRedeemingByAddress returns a chain's ID if each of its addresses can redeem only its own payouts, and otherwise nil.
+func (s *settlementClient) chainRedeemingByAddress(ctx context.Context, name string) (*hexutil.Uint64, error) {
 	var chains []struct {
 		Name             string
 		ChainID          hexutil.Uint64
 		RedeemsByAddress bool
 	}
-	err := cmp.Or(s.call(ctx, &now, "keelhaul_collateral"), s.call(ctx, &chains, "keelhaul_getTransit"))
+	err := s.call(ctx, &chains, "keelhaul_getTransit")
 	for _, listed := range chains {
-		if err != nil || listed.Name != chain || !listed.RedeemsByAddress || c.Nonce != nil && *c.Nonce < uint64(now.OperatorNonce) {
-			continue
-		}
-		var owner struct{ Redeemable hexutil.Big }
-		err = s.call(ctx, &owner, "keelhaul_getWithdrawals", listed.ChainID, common.Address(c.To))
-		if left := owner.Redeemable.ToInt(); err == nil && c.Ether.wei.CmpBig(left) > 0 {
-			return fmt.Errorf("%s has its own ether, and only %s ether are left of the payouts to that owner; any more comes out of "+
-				"what others can withdraw, and needs --from-others-payouts", chain, inEther(left))
+		if listed.Name == name && listed.RedeemsByAddress {
+			return &listed.ChainID, err
 		}
 	}
-	return err
+	return nil, err
 }
 
 type allowWithdrawalsCmd struct {

@@ -185,13 +185,34 @@ func (c *depositCmd) signTransfer(ctx context.Context, s *settlementClient, purp
 	for _, chain := range chains {
 		transfer, err := transferToVault(ctx, gateways, chain, key, c.Ether.wei.ToBig(), []byte(purpose))
 		if err == nil {
-			fmt.Printf("%s pays the deposit on %s.\n", crypto.PubkeyToAddress(key.PublicKey), chain.Name)
+			payer := crypto.PubkeyToAddress(key.PublicKey)
+			if err := s.awaitEarlierNonces(ctx, c.gatewaysOf(s.Network), chain.Name, payer, transfer.Nonce()); err != nil {
+				return nil, err
+			}
+			fmt.Printf("%s pays the deposit on %s.\n", payer, chain.Name)
 			return transfer.MarshalBinary()
 		}
 		problems = append(problems, err)
 	}
 	return nil, fmt.Errorf("a deposit comes out of a balance on a chain, which --key and --from can name, but:\n%w",
 		errors.Join(problems...))
+}
+
+// awaitEarlierNonces waits, on a chain that has brought its own ether, until the payer's transactions before a nonce are final.
+// Only then can the record tell whether they leave enough for the deposit, which it would otherwise cut down after the payment.
+func (s *settlementClient) awaitEarlierNonces(ctx context.Context, gateways []string, chain string, payer common.Address, nonce uint64) (err error) {
+	if bounded, err := s.chainRedeemingByAddress(ctx, chain); err != nil || bounded == nil || nonce == 0 {
+		return err
+	}
+	ctx, cancel := s.withDepositTimeout(ctx)
+	defer cancel()
+	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, depositPollInterval) {
+		var next uint64
+		if next, err = finalNonce(ctx, gateways[rand.N(len(gateways))], chain, payer); err == nil && next >= nonce {
+			return nil
+		}
+	}
+	return errors.Join(err, fmt.Errorf("nothing was paid, since the earlier transactions of %s on %s are not final yet; try again", payer, chain))
 }
 
 func (c *depositCmd) payersKey(ctx context.Context, s *settlementClient) (*ecdsa.PrivateKey, error) {
@@ -236,7 +257,19 @@ type fundedDeposit struct {
 	OperatorNonce hexutil.Uint64
 	Tx            hexutil.Bytes
 	Paid          bool
-	chain         string
+	// Amount is what has taken effect, if it is Paid. Members before release 7 leave it out.
+	Amount *hexutil.Big
+	chain  string
+}
+
+// checkIsWhole fails if the record has cut a paid deposit down.
+func (d *fundedDeposit) checkIsWhole() error {
+	transfer, err := ethtx.Decode(d.Tx)
+	if err != nil || d.Amount == nil || transfer.Value.CmpBig(d.Amount.ToInt()) <= 0 {
+		return err
+	}
+	return promisedError{fmt.Errorf("only %s of the deposit's %s ether have taken effect, since %s could bring no more from %s to the ledger; "+
+		"the rest has been paid too, and is in that chain's vault", inEther(d.Amount.ToInt()), inEther(transfer.Value.ToBig()), transfer.From, d.chain)}
 }
 
 // fundedDeposits returns the deposits that are paid or can still be, by operator nonce.
@@ -257,22 +290,31 @@ func (s *settlementClient) fundedDeposits(ctx context.Context) (all map[uint64]*
 	return all, nil
 }
 
-// payDeposit sends the transfer of an announced deposit, and waits until that is final.
-func (s *settlementClient) payDeposit(ctx context.Context, gateways []string, nonce uint64) (err error) {
-	const pollInterval = 500 * time.Millisecond
+const (
+	depositPollInterval = 500 * time.Millisecond
+	gatewayCallTimeout  = 10 * time.Second
+)
+
+// withDepositTimeout returns a context that lasts as long as a promised transaction can take to become final.
+func (s *settlementClient) withDepositTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	g := s.Genesis
 	grace := time.Duration(int64(g.GraceBlocks)*g.SettlementBlockMs) * time.Millisecond
-	ctx, cancel := context.WithTimeout(ctx, grace+settlement.SubmitTimeout(g))
+	return context.WithTimeout(ctx, grace+settlement.SubmitTimeout(g))
+}
+
+// payDeposit sends the transfer of an announced deposit, and waits until that is final.
+func (s *settlementClient) payDeposit(ctx context.Context, gateways []string, nonce uint64) (err error) {
+	ctx, cancel := s.withDepositTimeout(ctx)
 	defer cancel()
 	isNonceUsed := false // by a block that was final before the record was last read
-	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, pollInterval) {
+	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, depositPollInterval) {
 		deposits, failure := s.fundedDeposits(ctx)
 		switch d := deposits[nonce]; {
 		case failure != nil:
 		case d == nil:
 			return errors.New("the deposit is void, and has moved nothing: its chain has left, or another deposit took its place")
 		case d.Paid:
-			return nil
+			return d.checkIsWhole()
 		case isNonceUsed:
 			return errors.New("the deposit is void, and has moved nothing: another transaction of its payer has used its nonce; " +
 				"run this command again without --nonce")
@@ -289,7 +331,7 @@ func (s *settlementClient) payDeposit(ctx context.Context, gateways []string, no
 // sendTransfer sends a deposit's transfer as a wallet would, which renews its promise if that has broken. It reports whether a
 // final block has used the transfer's nonce.
 func sendTransfer(ctx context.Context, gateway string, d *fundedDeposit) (isNonceUsed bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, gatewayCallTimeout)
 	defer cancel()
 	_, errOfURL := rpcclient.ParseURL(gateway)
 	endpoint := rpcclient.Join(gateway, "chain/"+d.chain)
@@ -297,11 +339,20 @@ func sendTransfer(ctx context.Context, gateway string, d *fundedDeposit) (isNonc
 	if err := errors.Join(errOfURL, errOfTx); err != nil {
 		return false, err
 	}
-	var finalNonce hexutil.Uint64
 	if err = jsonrpc.Call(ctx, endpoint, nil, "eth_sendRawTransaction", d.Tx); errors.Is(err, refusal.NonceTooLow) {
-		err = errors.Join(err, jsonrpc.Call(ctx, endpoint, &finalNonce, "eth_getTransactionCount", tx.From, "finalized"))
+		next, errOfNonce := finalNonce(ctx, gateway, d.chain, tx.From)
+		return next > tx.Nonce, errors.Join(err, errOfNonce)
 	}
-	return uint64(finalNonce) > tx.Nonce, err
+	return false, err
+}
+
+// finalNonce returns an account's nonce after its chain's last final block.
+func finalNonce(ctx context.Context, gateway, chain string, account common.Address) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, gatewayCallTimeout)
+	defer cancel()
+	var next hexutil.Uint64
+	err := jsonrpc.Call(ctx, rpcclient.Join(gateway, "chain/"+chain), &next, "eth_getTransactionCount", account, "finalized")
+	return uint64(next), err
 }
 
 // gatewayFlags are the flags of an operator's command that also acts as a user.

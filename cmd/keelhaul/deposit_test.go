@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http/httptest"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
@@ -114,6 +118,24 @@ func TestAKeptDepositConfirmsOnlyOneCommand(t *testing.T) {
 			if isFound != (tx.Tag == 0 || tx.Tag == c.owner) || err != nil {
 				t.Errorf("%s: the tag %d gives %t and %v", name, tx.Tag, isFound, err)
 			}
+		}
+	}
+}
+
+// Guarantees: G51.
+func TestADepositThatTheRecordHasCutDownIsNoSuccess(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	transfer := hexutil.Bytes(g.TransferOf(rulestest.Ferrow, 0, 4e18))
+	for landed, want := range map[uint64]string{4e18: "<nil>", 1e18: "only 1 of the deposit's 4 ether have taken effect"} {
+		member := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{"keelhaul_getTransit": func(context.Context, jsonrpc.Params) (any, error) {
+			deposit := map[string]any{"operatorNonce": "0x2", "tx": transfer, "paid": true, "amount": hexutil.Uint64(landed)}
+			return []map[string]any{{"name": "ferrow", "deposits": []any{deposit}}}, nil
+		}}))
+		defer member.Close()
+		members := jsonrpc.NewHedgedCaller(time.Minute, func() []string { return []string{member.URL} })
+		err := (&settlementClient{Network: &config.Network{Genesis: g.Config}, members: members}).payDeposit(t.Context(), nil, 2)
+		if !strings.HasPrefix(fmt.Sprint(err), want) || err != nil && !errors.As(err, new(promisedError)) {
+			t.Errorf("after %d wei have landed, got %v; want %s, with exit code 3", landed, err, want)
 		}
 	}
 }

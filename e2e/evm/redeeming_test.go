@@ -16,11 +16,9 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Guarantees: G51.
-func TestAJoinedChainsAccountCannotWithdrawAnothersPayout(t *testing.T) {
-	t.Parallel()
+// paidOutToAJoinedChain starts a network whose chain skerry has brought a million ether of rich, and has credited 2 ether to banker.
+func paidOutToAJoinedChain(t *testing.T, banker, rich person) *tally {
 	harness.LinkGeth(t, harness.Binary)
-	banker, rich := newPerson("banker"), newPerson("user")
 	dump, root := dumpOfStockGeth(t, types.GenesisAlloc{rich.address: {Balance: genesis.Ether(1e6).ToBig()}})
 	n := &tally{t: t, Network: harness.Start(t, devnet.Options{Gateways: 1, Genesis: func(g *genesis.Genesis) {
 		g.Chains = g.Chains[g.ChainByName("tallis"):][:1]
@@ -32,7 +30,30 @@ func TestAJoinedChainsAccountCannotWithdrawAnothersPayout(t *testing.T) {
 	n.keelhaul("", "collateral", "deposit", "3", "--key", banker.hex, "--from", "tallis", "--surety", "skerry")
 	n.keelhaul("", "withdraw", "2", "--chain", "tallis", "--key", banker.hex, "--wait")
 	n.keelhaul("", "payout", "--chain", "skerry", "--key", banker.hex, "--wait")
+	return n
+}
 
+// Guarantees: G51.
+func TestAWithdrawalThatIsNotFinalCountsAgainstTheNextWithdrawalOrDeposit(t *testing.T) {
+	t.Parallel()
+	rich := newPerson("user")
+	n := paidOutToAJoinedChain(t, rich, rich)
+	withdraw := func(ether string) []string {
+		return []string{"withdraw", ether, "--chain", "skerry", "--key", rich.hex}
+	}
+	n.keelhaul("", withdraw("1.25")...)
+	n.keelhaul("can withdraw only 750000000000000000 wei", withdraw("1.25")...)
+	n.keelhaul("", withdraw("0.5")...)
+	deposit := []string{"collateral", "deposit", "--bond", "--from", "skerry", "--key", rich.hex}
+	n.keelhaul("can deposit only 250000000000000000 wei", append(deposit, "0.5")...)
+	n.keelhaul("", append(deposit, "0.25")...)
+}
+
+// Guarantees: G51.
+func TestAJoinedChainsAccountCannotWithdrawAnothersPayout(t *testing.T) {
+	t.Parallel()
+	banker, rich := newPerson("banker"), newPerson("user")
+	n := paidOutToAJoinedChain(t, banker, rich)
 	n.keelhaul("can withdraw only 0 wei", "withdraw", "2", "--chain", "skerry", "--key", rich.hex)
 	c, err := client.Dial(t.Context(), n.Gateway(0))
 	must(t, err)

@@ -129,6 +129,6 @@ func describeDeposits(s *rules.State, deposits []transit.Deposit, arePaid bool) 
 	announced := slices.DeleteFunc(slices.Clone(deposits), func(d transit.Deposit) bool { return d.IsUnannounced() })
 	return mapSlice(announced, func(d *transit.Deposit) object {
 		tx := hexutil.Bytes(s.OperatorTxs[d.OperatorNonce].Funding)
-		return object{"operatorNonce": quantity(d.OperatorNonce), "tx": tx, "paid": arePaid}
+		return object{"operatorNonce": quantity(d.OperatorNonce), "tx": tx, "paid": arePaid, "amount": wei(d.Amount)}
 	})
 }
