@@ -82,6 +82,9 @@ const wholeMark = 0x4b6565
 func areMarkedWhole(legs []*types.Transaction) bool {
 	var sum uint64
 	for _, tx := range legs {
+		if tx.Type() != types.DynamicFeeTxType { // No Pipeline has signed it.
+			return false
+		}
 		sum += tagOf(tx.GasTipCap(), tx.GasFeeCap())
 	}
 	return len(legs) > 1 && sum%feeChoices == wholeMark

@@ -43,7 +43,9 @@ func (c *Client) Renew(
 		_ = r.watch.refresh(ctx, c) // A leg that has landed matters more than err. Any that is not looked up stays open.
 		return r.outcome(err)
 	}
-	r.keepPricesOfCover()
+	if options.Penalty == nil || options.Penalty.Sign() == 0 { // A penalty lifts the default limit by itself, as far as it needs.
+		r.keepPricesOfCover()
+	}
 	return r.run(ctx, options)
 }
 

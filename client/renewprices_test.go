@@ -33,3 +33,42 @@ func TestARenewalKeepsAPriceAboveTheDefaultLimitIfThatBuysCover(t *testing.T) {
 		}
 	})
 }
+
+// originalWithFees returns a transfer on a client's first chain.
+func originalWithFees(c *Client, tip, feeCap int64) []*types.Transaction {
+	id := new(big.Int).SetUint64(c.Network().Chains[0].ChainID)
+	return []*types.Transaction{types.MustSignNewTx(key, types.LatestSignerForChainID(id),
+		&types.DynamicFeeTx{ChainID: id, To: new(step(7).To), Gas: 21_000, GasTipCap: big.NewInt(tip), GasFeeCap: big.NewInt(feeCap)})}
+}
+
+func TestARenewalBuysTheHigherPenaltyThatItNames(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := new(tinyNetwork)
+		n.refuseWrites(refusal.InsufficientFunds)
+		client := clientOf(n.serve(t, nil))
+		const price = 2400e9
+		penalty := new(big.Int).Mul(big.NewInt(price*21_000), new(big.Int).SetUint64(client.Network().PenaltyMultiple))
+		got, _ := client.Replace(t.Context(), key, originalWithFees(client, 1186e9, 1186e9), Options{Penalty: penalty})
+		if paid := client.Network().Chains[0].pricePaid(got.Txs[0]); paid.Uint64() != price {
+			t.Errorf("the renewal pays %d", paid)
+		}
+	})
+}
+
+func TestAFeeCapThatTheBalanceDoesNotCoverIsGivenUp(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := new(tinyNetwork)
+		n.refuseWrites(refusal.InsufficientFunds)
+		client := clientOf(n.serve(t, nil))
+		chain, original := client.Network().Chains[0], originalWithFees(client, 50e9, 1e18)
+		cancelled, _ := client.Cancel(t.Context(), key, original, 0)
+		if txs := cancelled.Txs; len(txs) != 2 || txs[0].GasFeeCap().Uint64() <= 1e18 || txs[1].GasFeeCap().Uint64() > 5e9 {
+			t.Errorf("the last of %d cancellations has the fee cap %d", len(txs), txs[len(txs)-1].GasFeeCap())
+		}
+		renewed, _ := client.Replace(t.Context(), key, original, Options{})
+		last, price := renewed.Txs[len(renewed.Txs)-1], chain.pricePaid(original[0]).Uint64()+1
+		if len(renewed.Txs) != 2 || chain.pricePaid(last).Uint64() != price || last.GasFeeCap().Uint64() > price+feeChoices {
+			t.Errorf("the last of %d renewals pays %d, with the fee cap %d", len(renewed.Txs), chain.pricePaid(last), last.GasFeeCap())
+		}
+	})
+}

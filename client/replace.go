@@ -77,7 +77,7 @@ func (c *Client) Cancel(ctx context.Context, key *ecdsa.PrivateKey, originals []
 // for each nonce, in their order and on the same chain; without any, Replace is Renew. The originals may include other
 // senders' legs, and several versions with one nonce, of which the original comes first. A later version that does what
 // the call does counts as a new transaction. A call without a Tip outbids them all by a wei if its MaxGasPrice
-// allows, which takes it past an original that waits on the same connection.
+// and the balance allow, which takes it past an original that waits on the same connection.
 //
 // A promise cannot be withdrawn, so originals that have one win unless it breaks. The error is nil only if the Winner is
 // ReplacementWon. It is ErrAlreadyIncluded if an original has landed, and ErrOutcomeUnknown if the new transactions may
@@ -145,6 +145,8 @@ type replacer struct {
 	calls  []Call
 	// mayBePartial is set if some of the calls may be sent without the others.
 	mayBePartial bool
+	// isShort is set once the balance has not covered transactions that outbid the originals in full.
+	isShort bool
 
 	receipt *promise.Receipt
 	// mayLand is set once new transactions have or may have a promise.
@@ -241,6 +243,7 @@ func mayPass(err error, o Options) bool {
 // send asks for a promise for the calls whose nonces are free. It repeats the earlier request if that can still serve.
 func (r *replacer) send(earlier *Future, options Options) (*Future, error) {
 	p, f := r.pipeline, &Future{request: Request{Options: options}, called: r.called, sender: r.pipeline.address}
+	canOfferLess := false
 	for i, use := range r.nonces {
 		if r.winnerOf(use) != NoWinnerYet && r.mayBePartial {
 			continue
@@ -255,8 +258,13 @@ func (r *replacer) send(earlier *Future, options Options) (*Future, error) {
 		}
 		d.nonce = use.nonce
 		for j, tx := range r.watch.txs[:r.originals] {
-			if r.watch.uses[j] == use {
+			switch {
+			case r.watch.uses[j] != use:
+			case !r.isShort:
 				d.rivals = append(d.rivals, tx)
+				canOfferLess = canOfferLess || r.mayBePartial || d.chain.hasSpareFeeCap(tx)
+			case !r.mayBePartial: // A replacement keeps the price, which buys its cover. A cancellation needs none.
+				d.rivals = append(d.rivals, types.NewTx(&types.DynamicFeeTx{GasTipCap: tx.GasTipCap(), GasFeeCap: d.chain.pricePaid(tx)}))
 			}
 		}
 		f.calls, f.drafts = append(f.calls, d.Call), append(f.drafts, d)
@@ -282,7 +290,16 @@ func (r *replacer) send(earlier *Future, options Options) (*Future, error) {
 		r.receipt = known.Receipt
 	}
 	r.mayLand = r.mayLand || r.receipt != nil || errors.Is(f.err, ErrOutcomeUnknown)
+	if canOfferLess && r.receipt == nil && errors.Is(f.err, ErrInsufficientFunds) {
+		r.isShort = true
+		return r.send(nil, options)
+	}
 	return f, f.err
+}
+
+// hasSpareFeeCap reports whether a transaction's fee cap is further above the price that it pays than a tag takes it.
+func (c Chain) hasSpareFeeCap(tx *types.Transaction) bool {
+	return new(big.Int).Sub(tx.GasFeeCap(), c.pricePaid(tx)).Cmp(big.NewInt(feeChoices)) > 0
 }
 
 // winnerOf returns the winner of one nonce.

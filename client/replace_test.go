@@ -39,6 +39,8 @@ type contest struct {
 	mu        sync.Mutex
 	originals []*types.Transaction
 	admitted  map[uint64]common.Hash
+	// isShort is set once the answer was insufficient_funds. Until then every new transaction must outbid its original.
+	isShort bool
 }
 
 func (c *contest) promise(p jsonrpc.Params) (any, error) {
@@ -54,13 +56,14 @@ func (c *contest) promise(p jsonrpc.Params) (any, error) {
 		if err := tx.UnmarshalBinary(raw); err != nil {
 			return nil, err
 		}
-		if old := c.originals[tx.Nonce()]; tx.GasFeeCapCmp(old) <= 0 || tx.GasTipCapCmp(old) <= 0 {
+		if old := c.originals[tx.Nonce()]; !c.isShort && (tx.GasFeeCapCmp(old) <= 0 || tx.GasTipCapCmp(old) <= 0) {
 			return nil, refusal.FeeTooLow
 		}
 		if sent.Txs = append(sent.Txs, tx); answer == "receipt" || answer == "outcome_unknown" {
 			c.admitted[tx.Nonce()] = tx.Hash()
 		}
 	}
+	c.isShort = c.isShort || answer == "insufficient_funds"
 	for reason := range refusal.Count {
 		if reason.String() == answer {
 			return nil, reason

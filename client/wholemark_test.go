@@ -43,3 +43,17 @@ func TestNoPartOfOneSideOfASwapMayPassForAWholeBundle(t *testing.T) {
 		t.Errorf("the swap is bound, with the error %v", err)
 	}
 }
+
+func TestALegWithAGasPriceBearsNoMark(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		list, signer := boundTo(common.Hash{1}, types.DynamicFeeTx{}).AccessList, types.LatestSignerForChainID(common.Big1)
+		first := boundTo(common.Hash{1}, *legWithFeeCap(common.Address{}, 0, wholeMark-10).Tx)
+		second := &types.AccessListTx{
+			ChainID: common.Big1, Nonce: 1, To: first.To, Value: seven, Gas: first.Gas, GasPrice: big.NewInt(8*feeChoices + 5), AccessList: list,
+		}
+		n, own := new(tinyNetwork), []*types.Transaction{types.MustSignNewTx(key, signer, first), types.MustSignNewTx(key, signer, second)}
+		if _, err := clientOf(n.serve(t, nil)).Replace(t.Context(), key, own, Options{}); !errors.Is(err, ErrMalformed) || len(n.asked) > 0 {
+			t.Errorf("%d transactions are sent, and the call ends in %v", len(n.asked), err)
+		}
+	})
+}

@@ -23,7 +23,7 @@ type payoutCmd struct {
 func (c *payoutCmd) Run(ctx context.Context) error {
 	key, err := parsePrivateKey(c.Key)
 	if err != nil {
-		return err
+		return c.unlessRepeated(err)
 	}
 	gateways, err := c.dial(ctx)
 	if err != nil {

@@ -46,3 +46,19 @@ func TestAMalformedRepeatOfAWithdrawalSaysNothingOfTheEarlierRun(t *testing.T) {
 		t.Error("the withdrawal counts as not made")
 	}
 }
+
+func TestARepeatWithABadKeySaysNothingOfTheEarlierRun(t *testing.T) {
+	withdrawal, payout := userWithdrawCmd{Nonce: new(uint64), Tag: 7}, payoutCmd{}
+	payout.Nonce, payout.Tag = new(uint64), 7
+	for _, err := range []error{withdrawal.Run(t.Context()), payout.Run(t.Context())} {
+		if !namesFlags(err, "--nonce 0 --tag 7") {
+			t.Errorf("the repeat ends in %T: %v", err, err)
+		}
+	}
+}
+
+// namesFlags reports whether an error leaves the outcome open, and ends in the flags of a repeat.
+func namesFlags(err error, flags string) bool {
+	_, isOpen := errors.AsType[promisedError](err)
+	return isOpen && strings.HasSuffix(err.Error(), flags)
+}

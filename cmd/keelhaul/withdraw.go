@@ -32,7 +32,7 @@ type userWithdrawCmd struct {
 func (c *userWithdrawCmd) Run(ctx context.Context) error {
 	key, err := parsePrivateKey(c.Key)
 	if err != nil {
-		return err
+		return c.failure(err, client.Withdrawal{})
 	}
 	gateways, err := c.dial(ctx)
 	if err != nil {

@@ -1,5 +1,5 @@
 import { type AccessList, type Address, concat, type Hash, type Hex, isAddressEqual, keccak256, numberToHex } from 'viem'
-import { parseTransaction, recoverTransactionAddress, serializeTransaction, zeroHash } from 'viem'
+import { getTransactionType, parseTransaction, recoverTransactionAddress, serializeTransaction, zeroHash } from 'viem'
 import type { TransactionSerializable, TransactionSerializableEIP1559, TransactionSerialized } from 'viem'
 import { max, min } from './amounts.js'
 import { KeelhaulError } from './errors.js'
@@ -33,8 +33,12 @@ export function withBindingGas(gas: bigint): bigint {
 export function bindBundle(legs: readonly UnsignedLeg[], options: Options = {}): { txs: UnsignedLeg['tx'][]; bundle: Hex } {
   if (legs.some(({ tx }) => tx.accessList?.some(isBinding)))
     throw new KeelhaulError('malformed', 'malformed: give legs that are not bound yet')
+  // A counterparty's draft has passed no compiler. A legacy transaction would drop its binding, and a gas price has no tag.
+  if (legs.some(({ tx }) => getTransactionType(tx as TransactionSerializable) !== 'eip1559'))
+    throw new KeelhaulError('malformed', 'malformed: only legs of the type eip1559 can be bound; give maxFeePerGas, and no gasPrice')
   const senders = new Set(legs.map(({ from }) => from.toLowerCase()))
-  const legsOf = (sender: string) => legs.filter(({ from }) => from.toLowerCase() === sender).map(({ tx }) => tx)
+  const legsOf = (sender: string) =>
+    legs.filter(({ from }) => from.toLowerCase() === sender).map(({ tx }) => parseTransaction(serializeTransaction(tx)))
   if (senders.size > 1 && legs.length > maxLegs) throw new KeelhaulError('malformed', `malformed: a bundle has at most ${maxLegs} legs`)
   if (senders.size > 1 && [...senders].some((sender) => areAnyMarkedWhole([], legsOf(sender))))
     throw new KeelhaulError('malformed', "malformed: by their fees, one sender's legs would pass for a whole bundle; change a fee by a wei")

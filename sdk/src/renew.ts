@@ -36,7 +36,8 @@ async function termsOfWholeBundle({ gateways, findPromise }: Lookups, txs: Hex[]
   const { beneficiary, penalty, minPenalty } = given
   for (const terms of [{}, { beneficiary, penalty, minPenalty }, given, gateways.sentOptions({ txs }) ?? {}])
     if (keccak256(await bundleOf({ ...terms, txs }).catch(() => '0x' as const)) === bindings[0]) return terms
-  const isMarked = new Set(bindings).size === 1 && areMarkedWhole(txs.map((tx) => parseTransaction(tx)))
+  const legs = txs.map((tx) => parseTransaction(tx))
+  const isMarked = new Set(bindings).size === 1 && legs.every(({ type }) => type === 'eip1559') && areMarkedWhole(legs)
   const terms = gateways.coverOf(txs[0] as Hex)
   for (const [i, hash] of hashes.entries()) {
     if (bindings.indexOf(bindings[i]) < i) continue

@@ -1,6 +1,6 @@
 // Nothing can take a signed transaction back, but a chain uses each nonce once. So `cancel` and `replace` sign other
 // transactions with the same nonces, and report which ones a final block has. See journal/cancel-and-replace.md.
-import { type Hash, type Hex, isAddressEqual, type LocalAccount, parseTransaction } from 'viem'
+import { type Hash, type Hex, isAddressEqual, type LocalAccount, parseTransaction, serializeTransaction } from 'viem'
 import { max, min } from './amounts.js'
 import { hasFixedEnd } from './blocks.js'
 import { bindingGas, isBound } from './bundle.js'
@@ -20,6 +20,7 @@ import { maxLegs, type Receipt } from './receipt.js'
 import type { SettlementRecord } from './record.js'
 import { partOfBundle, renewalOptions } from './renew.js'
 import type { Call, SendOptions } from './sign.js'
+import { feeChoices } from './tags.js'
 import { chainIdOf } from './unresolved.js'
 
 /** Outlasts the deadline of a promise that is made at the call. */
@@ -105,6 +106,8 @@ class Replacer {
   private mayLand = false
   /** The refusal of the latest request, with which that can be sent again. */
   private refusal: KeelhaulError | undefined
+  /** Is set once the balance has not covered transactions that outbid the originals in full. It returns what to outbid instead. */
+  private lesserRivals: ((tx: Hex) => Hex[]) | undefined
 
   /** `watch` has the originals. `isInDoubt` is set if the transactions of an earlier call with one of the nonces may still land. */
   constructor(
@@ -144,7 +147,7 @@ class Replacer {
       if (hasOtherSenders && (!given || this.hasOthersLegLanded())) throw partOfBundle()
       if (!given) options = await renewalOptions(this.services, this.account.address, this.targets.map(({ tx }) => tx), options)
       if (options.penalty != null && asked.penalty == null && maxGasPrice === undefined) await this.keepPrices()
-      else if (!given && maxGasPrice === undefined) await this.keepPricesOfCover()
+      else if (!given && !asked.penalty && maxGasPrice === undefined) await this.keepPricesOfCover()
     } catch (error) {
       // A leg that has landed matters more than the error. Any that is not looked up stays open.
       if (!hasOtherSenders) await this.watch.refresh().catch(() => {})
@@ -161,7 +164,7 @@ class Replacer {
 
   /**
    * Lifts the default limit of each call whose original has paid more for its cover, so that it outbids that. A price far beyond
-   * what the largest penalty needs may be a mistake, and is not paid again.
+   * what the largest penalty needs may be a mistake, and is not paid again. A named penalty lifts the limit by itself.
    */
   private async keepPricesOfCover() {
     const network = await this.services.gateways.network()
@@ -212,7 +215,7 @@ class Replacer {
     }
     const nonces = legs.map(({ use }) => ({
       nonce: use.nonce,
-      rivals: this.originals.filter((original) => original.use.id === use.id).map(({ tx }) => tx),
+      rivals: this.originals.filter((original) => original.use.id === use.id).flatMap(({ tx }) => this.lesserRivals?.(tx) ?? [tx]),
     }))
     const repeated = this.refusal?.txs?.length === legs.length && !isOver(this.refusal) ? this.refusal.txs : undefined
     try {
@@ -229,6 +232,14 @@ class Replacer {
       }
     }
     this.mayLand ||= this.receipt !== null || isReason(this.refusal, 'outcome_unknown')
+    const isShort = !this.receipt && !this.lesserRivals && isReason(this.refusal, 'insufficient_funds')
+    const network = isShort && (await gateways.network().catch(() => undefined))
+    if (network && (mayBePartial || nonces.some(({ rivals }) => rivals.some((tx) => hasSpareFeeCap(network, tx))))) {
+      // A replacement keeps the price, which buys its cover. A cancellation needs none.
+      this.lesserRivals = (tx) => (mayBePartial ? [] : [withoutSpareFeeCap(network, tx)])
+      this.refusal = undefined
+      return this.send(plan, ending)
+    }
     return this.receipt ? undefined : this.refusal
   }
 
@@ -295,6 +306,17 @@ function pricePaid(network: Network, tx: Hex): bigint {
   const { gasPrice = 0n, maxFeePerGas = gasPrice, maxPriorityFeePerGas = gasPrice } = parseTransaction(tx)
   const chain = network.chains.find(({ chainId }) => chainId === chainIdOf(tx))
   return chain ? min(maxFeePerGas, headerBaseFee(chain) + maxPriorityFeePerGas) : maxFeePerGas
+}
+
+/** Reports whether a transaction's fee cap is further above the price that it pays than a tag takes it. */
+function hasSpareFeeCap(network: Network, tx: Hex): boolean {
+  return (parseTransaction(tx).maxFeePerGas ?? 0n) - pricePaid(network, tx) > feeChoices
+}
+
+/** Returns a stand-in for a transaction, with its tip, and the price that it pays for a fee cap. */
+function withoutSpareFeeCap(network: Network, tx: Hex): Hex {
+  const { chainId = 1, gasPrice, maxPriorityFeePerGas = gasPrice } = parseTransaction(tx)
+  return serializeTransaction({ type: 'eip1559', chainId, maxPriorityFeePerGas, maxFeePerGas: pricePaid(network, tx) })
 }
 
 type RenewalOptions = SendOptions & { maxGasPrice?: bigint }

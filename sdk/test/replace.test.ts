@@ -37,6 +37,7 @@ async function receiptFor(txs: Hex[]) {
 /** Returns the methods of a gateway that plays a case. */
 function play(c: Case, originals: Hex[]) {
   const [admitted, nextAnswer] = [new Map<number, Hash>(), scripted(...c.answers)]
+  let isShort = false // Until the answer is insufficient_funds, every new transaction must outbid its original.
   const isFree = (user: string, nonce: number) => user === 'free' || (user === 'new' && !admitted.has(nonce))
   const last = keccak256(originals.at(-1) as Hex)
   const landed = (user: string, nonce: number) =>
@@ -48,9 +49,11 @@ function play(c: Case, originals: Hex[]) {
       const answer = nextAnswer()
       for (const tx of txs) {
         const { nonce = 0, ...fees } = parseTransaction(tx)
-        if ((fees.maxFeePerGas ?? 0n) <= maxFeePerGas || (fees.maxPriorityFeePerGas ?? 0n) <= maxPriorityFeePerGas) return 'fee_too_low'
+        const outbids = (fees.maxFeePerGas ?? 0n) > maxFeePerGas && (fees.maxPriorityFeePerGas ?? 0n) > maxPriorityFeePerGas
+        if (!outbids && !isShort) return 'fee_too_low'
         if (answer === 'receipt' || answer === 'outcome_unknown') admitted.set(nonce, keccak256(tx))
       }
+      isShort ||= answer === 'insufficient_funds'
       return answer === 'receipt' ? receiptFor(txs) : answer
     },
     keelhaul_getVerdict: () => ({ status: c.breaks ? 'broken' : 'honored', paid: 0n, missedLegs: [], settlementBlock: 90n }),
