@@ -74,7 +74,12 @@ func (c *Call) maxGasPrice() uint64 { return cmp.Or(c.MaxGasPrice, DefaultMaxGas
 
 // maxAskedPrice returns the highest price that a call pays on a gateway's word. No gateway can change a base fee that the Client knows.
 func (c *Call) maxAskedPrice(chain Chain) uint64 {
-	return cmp.Or(c.MaxGasPrice, max(lowestDefault, min(chain.BaseFee, DefaultMaxGasPrice/maxBaseFees)*maxBaseFees))
+	return cmp.Or(c.MaxGasPrice, chain.DefaultMaxGasPrice())
+}
+
+// DefaultMaxGasPrice returns the highest price that a call without a MaxGasPrice pays on the chain because a gateway says so.
+func (c Chain) DefaultMaxGasPrice() uint64 {
+	return max(lowestDefault, min(c.BaseFee, DefaultMaxGasPrice/maxBaseFees)*maxBaseFees)
 }
 
 // checkTip refuses a call whose Tip would take its price over its MaxGasPrice.

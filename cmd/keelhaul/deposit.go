@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"errors"
@@ -41,6 +42,8 @@ type depositCmd struct {
 	Surety string      `xor:"for" placeholder:"CHAIN" help:"Add to that chain's surety, which from then on repays and limits the chain's penalties."`
 	From   string      `placeholder:"CHAIN" help:"The chain whose balance pays (default: the first that has enough; on a test network, none)."`
 	Key    *string     `placeholder:"HEX" help:"The private key of the account that pays (default: the operator's)."`
+
+	MaxGasPrice gweiAmount `placeholder:"GWEI" help:"The highest gas price to pay (default: as in send)."`
 }
 
 func (c *depositCmd) Run(ctx context.Context) error {
@@ -183,7 +186,7 @@ func (c *depositCmd) signTransfer(ctx context.Context, s *settlementClient, purp
 	}
 	var problems []error
 	for _, chain := range chains {
-		transfer, err := transferToVault(ctx, gateways, chain, key, c.Ether.wei.ToBig(), []byte(purpose))
+		transfer, err := c.transferToVault(ctx, gateways, chain, key, []byte(purpose))
 		if err == nil {
 			payer := crypto.PubkeyToAddress(key.PublicKey)
 			if err := s.awaitEarlierNonces(ctx, c.gatewaysOf(s.Network), chain.Name, payer, transfer.Nonce()); err != nil {
@@ -229,8 +232,8 @@ func (c *depositCmd) payersKey(ctx context.Context, s *settlementClient) (*ecdsa
 }
 
 // transferToVault signs a payment to the deposit vault, unless the key's balance is too low.
-func transferToVault(
-	ctx context.Context, gateways *client.Client, chain client.Chain, key *ecdsa.PrivateKey, amount *big.Int, data []byte,
+func (c *depositCmd) transferToVault(
+	ctx context.Context, gateways *client.Client, chain client.Chain, key *ecdsa.PrivateKey, data []byte,
 ) (*types.Transaction, error) {
 	payer := crypto.PubkeyToAddress(key.PublicKey)
 	nonce, errOfNonce := gateways.Nonce(ctx, chain.Name, payer)
@@ -239,17 +242,30 @@ func transferToVault(
 	if err := errors.Join(errOfNonce, errOfBalance, errOfSlots); err != nil {
 		return nil, fmt.Errorf("%s: %w", chain.Name, err)
 	}
-	price := new(big.Int).SetUint64(chain.BaseFee)
-	if i := slices.IndexFunc(slots, func(s client.Slot) bool { return s.ChainID == chain.ChainID }); i >= 0 {
-		price.SetUint64(max(chain.BaseFee, slots[i].SuggestedGasPrice))
+	price, err := c.gasPrice(chain, slots)
+	if err != nil {
+		return nil, err
 	}
 	tx := types.NewTx(&types.LegacyTx{
-		Nonce: nonce, GasPrice: price, Gas: ethtx.IntrinsicGas(data, false), To: &payments.DepositVault, Value: amount, Data: data,
+		Nonce: nonce, GasPrice: price, Gas: ethtx.IntrinsicGas(data, false), To: &payments.DepositVault, Value: c.Ether.wei.ToBig(), Data: data,
 	})
 	if balance.Cmp(tx.Cost()) < 0 {
 		return nil, fmt.Errorf("%s has %s ether on %s, and needs %s", payer, inEther(balance), chain.Name, inEther(tx.Cost()))
 	}
 	return types.SignTx(tx, types.NewEIP155Signer(new(big.Int).SetUint64(chain.ChainID)), key)
+}
+
+// gasPrice returns the suggested price, up to the highest one. An announced transfer cannot be repriced, so it fails if that is too low.
+func (c *depositCmd) gasPrice(chain client.Chain, slots []client.Slot) (*big.Int, error) {
+	var slot client.Slot
+	if i := slices.IndexFunc(slots, func(s client.Slot) bool { return s.ChainID == chain.ChainID }); i >= 0 {
+		slot = slots[i]
+	}
+	lowest, highest := max(chain.BaseFee, slot.MinGasPrice), cmp.Or(c.MaxGasPrice.wei, chain.DefaultMaxGasPrice())
+	if lowest > highest {
+		return nil, fmt.Errorf("the gateway asks %d wei a gas on %s; to pay that much, raise --max-gas-price", lowest, chain.Name)
+	}
+	return new(big.Int).SetUint64(min(max(lowest, slot.SuggestedGasPrice), highest)), nil
 }
 
 // A fundedDeposit is one of the deposits that keelhaul_getTransit lists.

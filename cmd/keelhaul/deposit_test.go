@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -136,6 +137,40 @@ func TestADepositThatTheRecordHasCutDownIsNoSuccess(t *testing.T) {
 		err := (&settlementClient{Network: &config.Network{Genesis: g.Config}, members: members}).payDeposit(t.Context(), nil, 2)
 		if !strings.HasPrefix(fmt.Sprint(err), want) || err != nil && !errors.As(err, new(promisedError)) {
 			t.Errorf("after %d wei have landed, got %v; want %s, with exit code 3", landed, err, want)
+		}
+	}
+}
+
+func TestADepositPaysNoMoreThanItsHighestGasPrice(t *testing.T) {
+	type object = map[string]any
+	for name, c := range map[string]struct {
+		baseFee, lowest, suggested hexutil.Uint64
+		flag, want                 uint64 // A want of 0 is a refusal.
+	}{
+		"an honest suggestion":   {1e8, 1e8, 3e8, 0, 3e8},
+		"a wild suggestion":      {1e8, 1e8, 1e16, 0, 1e11},
+		"a wild base fee":        {1e16, 1e8, 1e8, 0, 0},
+		"a wild minimum":         {1e8, 1e16, 1e16, 0, 0},
+		"a limit that is raised": {1e8, 2e11, 4e11, 3e11, 3e11},
+	} {
+		methods := jsonrpc.Methods{}
+		for method, answer := range map[string]any{
+			"keelhaul_network":        object{"slotMs": "0x7d0", "settlementBlockMs": "0x3e8", "chains": []object{{"name": "quay", "chainId": "0x1"}}},
+			"keelhaul_slots":          []object{{"chainId": "0x1", "minGasPrice": c.lowest, "suggestedGasPrice": c.suggested}},
+			"eth_getTransactionCount": "0x0", "eth_getBalance": "0xffffffffffffffffffff",
+		} {
+			methods[method] = func(context.Context, jsonrpc.Params) (any, error) { return answer, nil }
+		}
+		gateway := httptest.NewServer(jsonrpc.Handler(methods))
+		defer gateway.Close()
+		gateways, err := client.Dial(t.Context(), gateway.URL)
+		rulestest.Must(t, err)
+		command := depositCmd{MaxGasPrice: gweiAmount{wei: c.flag}}
+		tx, err := command.transferToVault(t.Context(), gateways, client.Chain{Name: "quay", ChainID: 1, BaseFee: uint64(c.baseFee)}, rulestest.BobKey, nil)
+		if err != nil && (c.want != 0 || !strings.Contains(err.Error(), "--max-gas-price")) {
+			t.Errorf("%s: %v", name, err)
+		} else if err == nil && tx.GasPrice().Uint64() != c.want {
+			t.Errorf("%s: it pays %s wei a gas; want %d", name, tx.GasPrice(), c.want)
 		}
 	}
 }
