@@ -65,7 +65,7 @@ func (c *refundCmd) Run(ctx context.Context) error {
 	}
 	chain := &record.ChainTerms{Name: spelling(c.From, s.ChainNames())}
 	if err := c.checkIsOwners(ctx, s, chain.Name); err != nil {
-		return err
+		return c.unlessRepeated(err)
 	}
 	return c.send(ctx, &record.OperatorTx{Kind: record.Refund, Amount: c.Ether.wei, Signer: common.Address(c.To), Chain: chain})
 }

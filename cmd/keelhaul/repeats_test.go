@@ -62,3 +62,11 @@ func namesFlags(err error, flags string) bool {
 	_, isOpen := errors.AsType[promisedError](err)
 	return isOpen && strings.HasSuffix(err.Error(), flags)
 }
+
+func TestARepeatedRefundThatCannotBeCheckedSaysNothingOfTheEarlierRun(t *testing.T) {
+	repeat := refundCmd{operatorTxFlags: operatorTxFlags{Nonce: new(uint64(4)), Tag: 7}, From: "quay"}
+	repeat.Config = withMember(t, jsonrpc.Methods{}, nil).Dir
+	if err := repeat.Run(t.Context()); !namesFlags(err, "--nonce 4 --tag 7") {
+		t.Errorf("the repeat ends in %T: %v", err, err)
+	}
+}

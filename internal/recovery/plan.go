@@ -444,6 +444,7 @@ func (p *Plan) String() string {
 	}
 	list("Nothing of this network was found in:", p.record.fruitless)
 	list("Left out, since they belong to another network, which may be a successor of this one:", p.record.foreign)
+	list("Left out, since their manifest-*.owner is lost or unreadable. Restore it from a copy of the same node to have them used:", p.record.unclaimed)
 	list("Their orders do not count, since they lack this configuration's keys/operator.key and operator.authority.key:", p.record.strangers)
 	list("The genesis cannot stay, unless you find more disks, backups, archives or anchors:", p.Obstacles)
 	list("No two members vouch for these changes to the ledger; if you doubt a disk, leave it out with --without:", p.record.unvouched)

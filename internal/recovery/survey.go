@@ -96,6 +96,7 @@ type Survey struct {
 	visited   map[string]bool // by realPath
 	fruitless []string        // those of Dirs in which nothing was found
 	foreign   []string        // the directories of other networks
+	unclaimed []string        // the directories that have a node's data, and no readable manifest
 	strangers []string        // the configurations whose orders do not count, since they have none of the operator's keys
 	findings  [][2]string     // a path, and what is there
 }
@@ -220,6 +221,7 @@ func (s *Survey) search(dir string, depth int) error {
 		owner, _ := manifest.Read(s.FS, dir) // Without a role, every directory in it is searched.
 		return errors.Join(s.openForeign(dir), s.searchWithin(dir, owner.Role, depth))
 	}
+	s.noteUnclaimed(dir, entries)
 	if err := errors.Join(s.readAnchors(dir), s.listArchive(dir)); err != nil {
 		return err
 	}

@@ -43,3 +43,17 @@ func TestAnArchiveOracleStaysOneInASuccessor(t *testing.T) {
 		t.Errorf("the oracle would prune: %v", err)
 	}
 }
+
+func TestAPlanNamesADataDirectoryThatHasLostItsManifest(t *testing.T) {
+	w := newWorld(t, members...)
+	w.putFerrow(height)
+	w.putRecord(height, "oracle")
+	lost, other := w.path(dataDir, "oracle"), w.path(dataDir, "var")
+	manifests, err := disk.ListOn(w.fs, lost, ".owner")
+	w.must(err)
+	w.must(w.fs.Remove(manifests[0]))
+	w.must(disk.MakeDir(w.fs, filepath.Join(other, "log")))
+	if plan := w.planFrom(w.root).String(); !strings.Contains(plan, "- "+lost+"\n") || strings.Contains(plan, other) {
+		t.Errorf("got:\n%s", plan)
+	}
+}
