@@ -103,8 +103,10 @@ func (c *depositCmd) checkRepeat(d *fundedDeposit) error {
 	if err != nil {
 		return err
 	}
-	if fits, err := c.fitsPayer(transfer.From, d.chain); fits || err != nil {
-		return err
+	if fits, err := c.fitsPayer(transfer.From, d.chain); err != nil {
+		return c.unlessRepeated(err)
+	} else if fits {
+		return nil
 	}
 	return fmt.Errorf("this deposit was not made: nonce %d belongs to one that %s pays on %s; run the command without --nonce",
 		d.OperatorNonce, transfer.From, d.chain)

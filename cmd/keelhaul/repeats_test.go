@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -50,7 +52,10 @@ func TestAMalformedRepeatOfAWithdrawalSaysNothingOfTheEarlierRun(t *testing.T) {
 func TestARepeatWithABadKeySaysNothingOfTheEarlierRun(t *testing.T) {
 	withdrawal, payout := userWithdrawCmd{Nonce: new(uint64), Tag: 7}, payoutCmd{}
 	payout.Nonce, payout.Tag = new(uint64), 7
-	for _, err := range []error{withdrawal.Run(t.Context()), payout.Run(t.Context())} {
+	deposit := depositCmd{operatorTxFlags: operatorTxFlags{Nonce: new(uint64), Tag: 7}, Key: new("")}
+	payer, _ := crypto.GenerateKey()
+	transfer, _ := types.MustSignNewTx(payer, types.NewEIP155Signer(common.Big1), &types.LegacyTx{To: &common.Address{1}, Gas: 21_000}).MarshalBinary()
+	for _, err := range []error{withdrawal.Run(t.Context()), payout.Run(t.Context()), deposit.checkRepeat(&fundedDeposit{Tx: transfer})} {
 		if !namesFlags(err, "--nonce 0 --tag 7") {
 			t.Errorf("the repeat ends in %T: %v", err, err)
 		}

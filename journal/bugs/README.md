@@ -1410,6 +1410,8 @@ The command removes the last four from a bug that is no longer open.
 | 5181 | [`replace` sends one side of a swap alone, if a leg has a gas price](5181-mark-on-a-leg-with-a-gas-price.md) | fixed |
 | 5182 | [A renewal cannot buy the penalty that it names, after an original of over 1,000 gwei](5182-renewal-cannot-buy-its-penalty.md) | fixed |
 | 5183 | [`cancel` and `replace` inherit a fee cap that the balance does not cover](5183-cancel-inherits-fee-cap.md) | fixed |
+| 5184 | [The repeat of `collateral refund` exits with 1 while the members are silent](5184-repeated-refund-exits-with-1.md) | fixed |
+| 5185 | [`recover` leaves out a data directory that has lost its manifest, and does not say so](5185-plan-omits-directory-without-manifest.md) | fixed |
 | 5200 | [`recover` drops the receipts of a gateway that the configuration does not list](5200-recover-drops-a-removed-gateways-receipts.md) | fixed |
 | 5201 | [A gateway that starts on a stalled disk answers nobody](5201-a-gateway-does-not-start-on-a-stalled-disk.md) | fixed |
 | 5202 | [A gateway does not end while its disk is stalled](5202-a-gateway-does-not-end-on-a-stalled-disk.md) | open |
