@@ -1406,6 +1406,8 @@ The command removes the last four from a bug that is no longer open.
 | 5161 | [`collateral deposit` exited with 0 although the record had cut the deposit down](5161-a-deposit-that-was-cut-down-reports-success.md) | fixed |
 | 5162 | [A successor undid a withdrawal of release 6, and kept its forgiveness](5162-an-undone-withdrawal-stays-forgiven.md) | fixed |
 | 5163 | [`collateral deposit` paid any gas price that a gateway suggested](5163-a-deposit-pays-any-gas-price.md) | fixed |
+| 5164 | [A successor paid for an undone refund with another user's held withdrawal](5164-a-held-withdrawal-pays-for-an-undone-refund.md) | fixed |
+| 5165 | [A contract's stray ether pays for an undone refund](5165-stray-ether-of-a-contract-pays-for-an-undone-refund.md) | open |
 | 5180 | [`bindBundle` returns a legacy leg that is not bound once it is signed](5180-legacy-leg-is-not-bound.md) | fixed |
 | 5181 | [`replace` sends one side of a swap alone, if a leg has a gas price](5181-mark-on-a-leg-with-a-gas-price.md) | fixed |
 | 5182 | [A renewal cannot buy the penalty that it names, after an original of over 1,000 gwei](5182-renewal-cannot-buy-its-penalty.md) | fixed |

@@ -139,7 +139,7 @@ func (b *bequest) addTransit(l *ledger.Ledger) error {
 		survivors = append(survivors, c.Survivor)
 	}
 	before := t.Sum(b.genesis, l)
-	succession := transit.Succession{Rules: b.genesis, Transit: t, Ledger: l, PurposeOf: b.purposeOf}
+	succession := transit.Succession{Rules: b.genesis, Transit: t, Ledger: l, PurposeOf: b.purposeOf, Refunded: b.refunded}
 	for chain, outcome := range succession.Continue(survivors) {
 		if err := b.remains.NoteEther(chain, outcome); err != nil {
 			return err
@@ -147,6 +147,17 @@ func (b *bequest) addTransit(l *ledger.Ledger) error {
 	}
 	b.result.Transit, b.result.Unannounced = t, t.Unannounced()
 	return checkConserved(before, t.Sum(b.genesis, l))
+}
+
+// refunded returns what the refunds from a chain have given to each address.
+func (b *bequest) refunded(chain int) map[common.Address]uint256.Int {
+	sums := map[common.Address]uint256.Int{}
+	for i := range b.OperatorTxs {
+		if tx := &b.OperatorTxs[i]; tx.Kind == record.Refund && b.genesis.ChainByName(tx.Chain.Name) == chain {
+			sums[tx.Signer] = *new(uint256.Int).Add(new(sums[tx.Signer]), &tx.Amount)
+		}
+	}
+	return sums
 }
 
 // addEarlierEstates passes on what this network inherited itself. If its window for old receipts has closed, they stay

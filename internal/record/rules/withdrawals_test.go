@@ -1,6 +1,7 @@
 package rules_test
 
 import (
+	"fmt"
 	"math/big"
 	"testing"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -249,4 +251,45 @@ func TestAWaitingWithdrawalDoesNotPayForAnUndoneRefund(t *testing.T) {
 	g := succeed(t, old, 1000, remains)
 	g.EndBlock()
 	wantWithdrawn(t, g, 500, 0, 0)
+}
+
+// undoARefund refunds 60 wei of stray ether to an address, and continues Ferrow without that ether. Another 50 wei survive, which a
+// held withdrawal of Alice has left, or else a contract. It returns the successor's stray ether and escrow.
+func undoARefund(t *testing.T, to common.Address, isHeld bool) [2]uint64 {
+	old := publicGame(t)
+	old.Seal(ferrow)
+	c, head := old.Transit.Chains[ferrow], old.Headers[ferrow]
+	if c.Stray = (uint256.Int{110}); isHeld {
+		c.Book.Withdrawals.Add(transit.Withdrawal{From: rulestest.Alice, Block: head.Number, Amount: uint256.Int{50}, PromiseBy: 1})
+		c.Stray = uint256.Int{60}
+	}
+	old.EndBlock()
+	tx := &record.OperatorTx{Kind: record.Refund, Nonce: old.Nonce(), Amount: uint256.Int{60}, Signer: to, Chain: &record.ChainTerms{Name: "ferrow"}}
+	rulestest.Must(t, tx.Sign(old.Genesis, rulestest.OperatorKey))
+	old.EndBlock(&record.Action{OperatorTx: tx})
+	remains := survivorAt(50, head)
+	remains.Survivor.Proven = head.Number
+	remains.Survivor.Account = func(common.Address) (uint64, uint256.Int) { return 1, uint256.Int{50} }
+	g := succeed(t, old, 1000, remains)
+	return [2]uint64{g.Transit.Chains[ferrow].Stray.Uint64(), g.Ledger.Escrow.Uint64()}
+}
+
+// Guarantees: G51.
+func TestAHeldWithdrawalDoesNotPayForAnothersUndoneRefund(t *testing.T) {
+	if got, want := undoARefund(t, rulestest.Bob, true), [2]uint64{50, 940}; got != want {
+		t.Errorf("the stray ether and the escrow are %d; want %d", got, want)
+	}
+	if got, want := undoARefund(t, rulestest.Alice, true), [2]uint64{0, 990}; got != want {
+		t.Errorf("if the refund was Alice's own, the stray ether and the escrow are %d; want %d", got, want)
+	}
+}
+
+func TestAContractsStrayEtherDoesNotPayForAnUndoneRefund(t *testing.T) {
+	got := undoARefund(t, rulestest.Bob, false)
+	knownbug.Expect(t, 5165, func() error {
+		if want := [2]uint64{50, 940}; got != want {
+			return fmt.Errorf("the stray ether and the escrow are %d; want %d (G51)", got, want)
+		}
+		return nil
+	})
 }

@@ -1,6 +1,8 @@
 package transit
 
 import (
+	"maps"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
@@ -41,4 +43,16 @@ func (c *Chain) Refund(l *ledger.Ledger, owner common.Address, amount uint256.In
 	c.Stray.Sub(&c.Stray, &amount)
 	c.Deposited.Add(&c.Deposited, &amount)
 	l.Return(owner, amount)
+}
+
+// awaitingRefund returns the part of Stray that the logged withdrawals have left, and that their senders have not had back.
+func (c *Chain) awaitingRefund(refunded map[common.Address]uint256.Int) (sum uint256.Int) {
+	left := maps.Clone(refunded)
+	for w := range c.Book.Withdrawals.Logged() {
+		sum.Add(&sum, new(excess(w.Rest(), left[w.From])))
+		if _, hasRefund := left[w.From]; hasRefund {
+			left[w.From] = excess(left[w.From], w.Rest())
+		}
+	}
+	return least(sum, c.Stray)
 }

@@ -94,6 +94,8 @@ type Succession struct {
 	Ledger  *ledger.Ledger
 	// PurposeOf returns what a deposit is for.
 	PurposeOf func(*Deposit) Purpose
+	// Refunded returns what the refunds from a chain have given to each address.
+	Refunded func(chain int) map[common.Address]uint256.Int
 }
 
 // Continue makes the ledger agree with the chains. A chain's survivor is nil if its balances count no more.
@@ -262,9 +264,11 @@ func (s *Succession) countVault(chain int, survivor *Survivor, o *Outcome) {
 	_, balance := survivor.Account(payments.DepositVault)
 	held := excess(balance, *new(s.Rules.FundingOf(chain)).Of(&payments.DepositVault))
 	held = excess(held, c.Book.Withdrawals.WaitingSum()) // That part has its owners.
-	missing, stray := excess(c.Deposited, held), least(excess(held, c.Deposited), ledger.MaxAmount)
-	o.Stray, c.Stray = excess(stray, c.Stray), stray
+	owed := c.awaitingRefund(s.Refunded(chain))          // So has this one.
+	missing := excess(c.Deposited, excess(held, owed))
 	c.Deposited.Sub(&c.Deposited, &missing)
+	stray := least(excess(held, c.Deposited), ledger.MaxAmount)
+	o.Stray, c.Stray = excess(stray, c.Stray), stray
 	o.TakenBack.Add(&o.TakenBack, &missing)
 	o.Spent.Add(&o.Spent, &missing)
 }
