@@ -29,5 +29,5 @@ just as most sequencers lose their disks. [The patch](receipts-synced-first.patc
 - **Volumes of 64 MiB, and not one log.** A log opens by reading all its records, and keeps about 60 bytes of memory for each. At a low load
   each receipt is a record, so 2.5 GiB would have cost some hundreds of MB, and seconds at each start.
 - **Recorded receipts stay too**, up to `retain_mib`. Nobody can know at the time which statements a recovery will lose. `recover` passes on only those that
-  the surviving record lacks, or whose blocks it does not keep. Keeping all until the next backup would have no bound.
+  the surviving record lacks, or whose blocks it does not keep, and [none that would be paid without proof](bugs/5203-a-successor-pays-kept-promises-unasked.md). Keeping all until the next backup would have no bound.
 - **Lost receipts are pinned.** Claims go at 256 for each settlement block, so new receipts would otherwise push them out.

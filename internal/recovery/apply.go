@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/keelhaul/keelhaul/internal/gateway/unrecorded"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/inventory"
@@ -92,7 +91,7 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 		switch {
 		case err != nil:
 		case node.Role == config.Gateway:
-			err = unrecorded.Merge(in.fsys, p.receiptDirs(node), dir, p.needsClaim)
+			err = p.writeReceipts(in.fsys, node, dir)
 		case node.Role == config.Settlement:
 			err = p.writeMember(in.fsys, dir)
 		case node.Role == config.Oracle:
@@ -121,15 +120,6 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 		}
 	}
 	return nil
-}
-
-// receiptDirs returns the old directories whose receipts a successor's gateway claims. The first gateway also takes those of
-// gateways that have been removed, or that were added after this copy of the configuration.
-func (p *Plan) receiptDirs(gateway config.Node) []string {
-	if gateway.Name != p.next.Of(config.Gateway)[0].Name {
-		return p.record.nodeDirs[gateway.Name]
-	}
-	return slices.Concat(p.record.nodeDirs[gateway.Name], p.record.strayGateways)
 }
 
 func (p *Plan) writeChain(fsys disk.FS, chain int, dir string) error {

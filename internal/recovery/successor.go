@@ -83,15 +83,6 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 	return nil
 }
 
-// needsClaim reports whether a successor may owe the penalty of a promise without knowing it: the surviving record lacks its statement,
-// or does not show one of its blocks to be final and kept.
-func (p *Plan) needsClaim(given *promise.Promise) bool {
-	return given.Sequence > p.record.state.Recorded || slices.ContainsFunc(given.Legs, func(leg promise.Leg) bool {
-		chain := p.rules().ChainByID(leg.ChainID)
-		return chain < 0 || chain >= len(p.shared) || leg.BlockNumber > p.shared[chain]
-	})
-}
-
 // heightOfProvenBlocks returns how far the record can have been when the newest block was due that is proven final. It bounds one
 // member's word that the record went further, which would close claim windows. Any lower height is safe, as an earlier word would be.
 func (p *Plan) heightOfProvenBlocks() uint64 {
@@ -155,8 +146,8 @@ func (p *Plan) historyOf(chain int) (rules.ChainRemains, error) {
 		}
 	}
 	if gaps := int(history.Head-history.Shared) - len(history.Later); gaps > 0 {
-		p.loss("the lists of transactions of %d blocks of %s: their balances stay, but their receipts count as broken, unless you "+
-			"find a disk or a copy of that chain which has them", gaps, name)
+		p.loss("the lists of transactions of %d blocks of %s: their balances stay, but their receipts count as broken if their holders claim "+
+			"them, which no gateway does, unless you find a disk or a copy of that chain which has them", gaps, name)
 	}
 	if err != nil || p.rules().Chains[chain].HasLeft() {
 		return history, err

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** loss
-- **Known issue:** A lost promise is paid only if its holder claims it, if its gateway has lost the receipt too: with its disk, in a power cut within about 100 ms of the answer, or beyond `retain_mib` of later receipts. A plain wallet holds none (G33).
+- **Known issue:** A lost promise is paid only if its holder claims it, if its gateway has lost the receipt too: with its disk, in a power cut within about 100 ms of the answer, or beyond `retain_mib` of later receipts. So it is if no disk in a recovery has the transactions of its block, and its balances stay. A plain wallet holds none (G33).
 - **Found by:** an independent review
 - **How it showed:** By reading. It is the rest of [bug 4702](4702-a-wallet-cannot-claim-what-an-override-lost.md). Nobody claimed a receipt whose gateway was killed with the
   sequencers, one beyond its last 262,144, or one whose statement a recovery from a backup lost.

@@ -12,22 +12,20 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Merge gives the new data directory of a successor's gateway the receipts that it must claim: those that needsClaim selects, and all
-// that were not known to be recorded. Any directory in from may be an old copy, and a claim too many is harmless. A successor begins
-// with an override, which starts the claims.
-func Merge(fsys disk.FS, from []string, to string, needsClaim func(*promise.Promise) bool) error {
+// Merge gives the new data directory of a successor's gateway the receipts that it must claim: those that needsClaim selects, which is
+// told whether the gateway knew them to be recorded. Any directory in from may be an old copy, and a repeated claim is harmless. A
+// successor begins with an override, which starts the claims.
+func Merge(fsys disk.FS, from []string, to string, needsClaim func(p *promise.Promise, wasRecorded bool) bool) error {
 	m := merger{fsys: fsys, dir: filepath.Join(to, DirName)}
 	for _, dataDir := range from {
 		dir := filepath.Join(dataDir, DirName)
-		known, _ := readMarks(fsys, dir) // Without marks, all receipts are taken.
+		known, _ := readMarks(fsys, dir) // Without marks, no receipt counts as recorded.
 		var p promise.Promise
 		isSettled := func(a Answer) bool {
-			if a.Sequence > known.Recorded || spanOf(known.Lost, a.Sequence) >= 0 {
-				return false
-			}
+			wasRecorded := a.Sequence <= known.Recorded && spanOf(known.Lost, a.Sequence) < 0
 			in := wire.Reader{Rest: a.Statement}
 			in.Statement(&p, a.Sequence)
-			return in.Err == nil && !needsClaim(&p)
+			return in.Err == nil && !needsClaim(&p, wasRecorded)
 		}
 		var writeErr error
 		err := readBackward(fsys, dir, slog.Default(), func(answers []Answer) bool {

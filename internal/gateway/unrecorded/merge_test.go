@@ -16,7 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-func needsNoClaim(*promise.Promise) bool { return false }
+func isUnrecorded(_ *promise.Promise, wasRecorded bool) bool { return !wasRecorded }
 
 func TestNoCopyOfAGatewaysDirectoryHidesTheReceiptsOfAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -27,12 +27,12 @@ func TestNoCopyOfAGatewaysDirectoryHidesTheReceiptsOfAnother(t *testing.T) {
 			r.give(sequence)
 			r.stop()
 		}
-		if err := Merge(fsys, copies, "/next", needsNoClaim); err != nil {
+		if err := Merge(fsys, copies, "/next", isUnrecorded); err != nil {
 			t.Fatal(err)
 		}
 		wantClaims(t, "in the successor", start(t, fsys.PowerCut(0, 0), "/next").claimedAfter(1000), claims{3: 1, 7: 1})
 
-		err := Merge(forbiddingFS{fsys, "/old/" + DirName + "/0"}, copies, "/other", needsNoClaim)
+		err := Merge(forbiddingFS{fsys, "/old/" + DirName + "/0"}, copies, "/other", isUnrecorded)
 		if err == nil || !strings.Contains(err.Error(), "/old/"+DirName) {
 			t.Errorf("with a copy that cannot be opened, merging ends with %v", err)
 		}
@@ -62,7 +62,9 @@ func TestASuccessorClaimsTheRecordedReceiptsThatItHasLost(t *testing.T) {
 		r.give(100, 101, 102)
 		r.Hear(&protocol.Heartbeat{Fence: 100, Recorded: 101})
 		r.stop()
-		isUndone := func(p *promise.Promise) bool { return p.Legs[0].BlockNumber == 2 || p.Sequence == 101 }
+		isUndone := func(p *promise.Promise, wasRecorded bool) bool {
+			return !wasRecorded || p.Legs[0].BlockNumber == 2 || p.Sequence == 101
+		}
 		if err := Merge(fsys, []string{"/old"}, "/next", isUndone); err != nil {
 			t.Fatal(err)
 		}
