@@ -24,6 +24,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -260,4 +261,12 @@ func TestAnArchiveWithoutItsFirstStateTakesThatFromItsEngine(t *testing.T) {
 		return nil
 	})
 	Want(t, "its block", r.disk.kept.Block(), r.idAt(2))
+	inEngine, err := r.engine.Client.Kept(t.Context())
+	Want(t, "the engine's error", err, nil)
+	knownbug.Expect(t, 5204, func() error {
+		if inEngine.States < uint64(r.disk.kept.Block().Number) {
+			return errors.New("the archive serves older states from its engine, which it could not make again")
+		}
+		return nil
+	})
 }
