@@ -96,21 +96,11 @@ func (a *Archive) Recent(sequence promise.Sequence) *Batch {
 
 // Batch returns the batch of a promise, from the disk if need be.
 func (a *Archive) Batch(sequence promise.Sequence) (*Batch, error) {
-	a.lock()
-	batch, runs := batchOf(a.recent, sequence), a.stored
-	a.mu.Unlock()
-	if batch != nil {
-		return batch, nil
+	batch, run, err := a.locate(sequence)
+	if batch != nil || err != nil {
+		return batch, err
 	}
-	i := sort.Search(len(runs), func(i int) bool { return runs[i].next > sequence })
-	if i == len(runs) {
-		return nil, ErrForgotten
-	}
-	record, err := a.read(runs[i].record, nil)
-	if err != nil {
-		return nil, err
-	}
-	for in := (wire.Reader{Rest: record[1:]}); in.More(); {
+	for in := (wire.Reader{Rest: run}); in.More(); {
 		batch, count := readBatch(&in)
 		if in.Err == nil && batch.First <= sequence && sequence < batch.First+promise.Sequence(count) {
 			batch.statements = slices.Clone(batch.statements) // so that a caller who keeps the batch does not keep the run
@@ -118,6 +108,53 @@ func (a *Archive) Batch(sequence promise.Sequence) (*Batch, error) {
 		}
 	}
 	return nil, ErrForgotten
+}
+
+// Scan passes to visit the batch of a promise and the later ones, until that returns false. It reads each stored run once, whereas
+// Batch reads it for each of its batches, which at a light load are dozens.
+func (a *Archive) Scan(from promise.Sequence, visit func(first, next promise.Sequence, statements []byte) bool) error {
+	for {
+		recent, run, err := a.locate(from)
+		if err != nil {
+			return err
+		}
+		before := from
+		if recent != nil {
+			if from = recent.next(); !visit(recent.First, from, recent.statements) {
+				return nil
+			}
+		}
+		for in := (wire.Reader{Rest: run}); in.More(); {
+			batch, count := readBatch(&in)
+			if next := batch.First + promise.Sequence(count); in.Err == nil && batch.First <= from && from < next {
+				if from = next; !visit(batch.First, next, batch.statements) {
+					return nil
+				}
+			}
+		}
+		if from == before {
+			return ErrForgotten
+		}
+	}
+}
+
+// locate returns the batch of a promise if that is in memory, and otherwise the batches of the only stored run that can have it.
+func (a *Archive) locate(sequence promise.Sequence) (recent *Batch, run []byte, err error) {
+	a.lock()
+	recent, runs := batchOf(a.recent, sequence), a.stored
+	a.mu.Unlock()
+	if recent != nil {
+		return recent, nil, nil
+	}
+	i := sort.Search(len(runs), func(i int) bool { return runs[i].next > sequence })
+	if i == len(runs) {
+		return nil, nil, ErrForgotten
+	}
+	record, err := a.read(runs[i].record, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	return nil, record[1:], nil
 }
 
 // An archiveSave is what one checkpoint asks of the archive.

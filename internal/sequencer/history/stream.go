@@ -146,16 +146,19 @@ func (s *Streamer) serve(want protocol.WantSequenced, w flushWriter) error {
 func selectBatches(
 	archive *admission.Archive, want protocol.WantSequenced, end promise.Sequence,
 ) (firsts []promise.Sequence, next promise.Sequence, err error) {
-	next = want.From
-	for size := 0; next < end && size < sequencedBytes; {
-		batch, err := archive.Batch(next)
-		if err != nil {
-			return nil, 0, err
+	if next = want.From; next >= end {
+		return nil, next, nil
+	}
+	size := 0
+	err = archive.Scan(want.From, func(first, after promise.Sequence, statements []byte) bool {
+		if want.TxHash == (common.Hash{}) || bytes.Contains(statements, want.TxHash[:]) {
+			firsts, size = append(firsts, first), size+len(statements)
 		}
-		next = batch.First + promise.Sequence(batch.Count())
-		if want.TxHash == (common.Hash{}) || bytes.Contains(batch.Statements(), want.TxHash[:]) {
-			firsts, size = append(firsts, batch.First), size+len(batch.Statements())
-		}
+		next = after
+		return next < end && size < sequencedBytes
+	})
+	if err != nil {
+		return nil, 0, err
 	}
 	return firsts, next, nil
 }
