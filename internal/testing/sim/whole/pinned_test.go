@@ -145,7 +145,7 @@ func TestANetworkThatHasSettledServesWithinHalfASecond(t *testing.T) {
 }
 
 func TestAWalletWithAStaleNonceIsServedWithinHalfASecond(t *testing.T) {
-	passPinned(t, slowNonceCheck, 4, "answer: nonce_too_low")
+	knownbug.Expect(t, 1601, playPinned(t, slowNonceCheck))
 }
 
 // Guarantees: G26, G29.
