@@ -1419,6 +1419,7 @@ The command removes the last four from a bug that is no longer open.
 | 5202 | [A gateway does not end while its disk is stalled](5202-a-gateway-does-not-end-on-a-stalled-disk.md) | open |
 | 5203 | [A successor's gateways claim promises that were honored and stay executed](5203-a-successor-pays-kept-promises-unasked.md) | fixed |
 | 5204 | [A node that becomes an archive serves older history that only its engine has](5204-a-new-archive-serves-history-that-only-its-engine-has.md) | open |
-| 5205 | [Look-ups and lists of open promises fail at a light load, with no fault](5205-look-ups-fail-at-a-light-load.md) | fixed |
+| 5205 | [Look-ups fail at a light load, with no fault](5205-look-ups-fail-at-a-light-load.md) | fixed |
+| 5206 | [Lists of open promises fail on a host whose cores are saturated](5206-lists-of-open-promises-fail-on-a-saturated-host.md) | open |
 
 <!-- end of generated -->
