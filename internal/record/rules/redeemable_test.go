@@ -81,6 +81,23 @@ func TestAnAddressesOwnSumWaitsForTheCap(t *testing.T) {
 }
 
 // Guarantees: G51.
+func TestADepositLeavesAWaitingWithdrawalItsPartOfTheSum(t *testing.T) {
+	g := paidOutGame(t, genesis.Release7)
+	g.EndBlock(allowance(t, g, "ferrow", 0))
+	withdraw(g, withdrawalOf(g, ferrow, 0, 30))
+	wantCheck(g, g.DepositOf(record.DepositEscrow, 11, g.TransferOf(ferrow, 1, 11), nil), false, refusal.Malformed)
+	transfer := g.TransferOf(ferrow, 1, 10)
+	g.EndBlock(g.DepositOf(record.DepositEscrow, 10, transfer, nil))
+	g.SealTransfer(ferrow, transfer)
+	g.EndBlock(allowance(t, g, "ferrow", 500))
+	g.EndBlock()
+	wantAvailable(t, g, 60, 0)
+	if stray := g.Transit.Chains[ferrow].Stray; !stray.IsZero() {
+		t.Errorf("%s wei are held", stray.Dec())
+	}
+}
+
+// Guarantees: G51.
 func TestDepositsAndRefundsUseUpAnAddressesSum(t *testing.T) {
 	g := paidOutGame(t, genesis.Release7)
 	wantCheck(g, g.DepositOf(record.DepositEscrow, 41, g.TransferOf(ferrow, 0, 41), nil), false, refusal.Malformed)

@@ -72,9 +72,11 @@ func (t *Transit) CheckDeposit(g *genesis.Genesis, release genesis.Release, raw 
 	if amount.Gt(&supply) {
 		return 0, d, fmt.Errorf("all accounts of %s together can deposit only %s wei", g.Chains[chain].Name, supply.Dec())
 	}
-	if own := t.Chains[chain].Redeemable(tx.From); amount.Gt(&own) {
-		return 0, d, fmt.Errorf("%s has its own ether, so %s can deposit only the %s wei that are left of the payouts to it",
-			g.Chains[chain].Name, tx.From, own.Dec())
+	if t.Chains[chain].RedeemsByAddress() {
+		if own := t.Withdrawable(g, chain, tx.From); amount.Gt(&own) {
+			return 0, d, fmt.Errorf("%s has its own ether, so %s can deposit only the %s wei that are left of the payouts to it",
+				g.Chains[chain].Name, tx.From, own.Dec())
+		}
 	}
 	return chain, Deposit{TxHash: tx.Hash, From: tx.From, Nonce: tx.Nonce, Amount: tx.Value}, nil
 }
