@@ -3,12 +3,14 @@
 package client
 
 import (
+	"fmt"
 	"math/big"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestARenewalKeepsAPriceAboveTheDefaultLimitIfThatBuysCover(t *testing.T) {
@@ -70,5 +72,24 @@ func TestAFeeCapThatTheBalanceDoesNotCoverIsGivenUp(t *testing.T) {
 		if len(renewed.Txs) != 2 || chain.pricePaid(last).Uint64() != price || last.GasFeeCap().Uint64() > price+feeChoices {
 			t.Errorf("the last of %d renewals pays %d, with the fee cap %d", len(renewed.Txs), chain.pricePaid(last), last.GasFeeCap())
 		}
+	})
+}
+
+func TestATransferOfAWholeBalanceIsRenewedAtItsOwnPrice(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := new(tinyNetwork)
+		n.refuseWrites(refusal.InsufficientFunds)
+		client := clientOf(n.serve(t, nil))
+		original := originalWithFees(client, 50e9, 50e9)
+		renewed, _ := client.Replace(t.Context(), key, original, Options{})
+		if len(renewed.Txs) == 0 {
+			t.Fatal("nothing was signed")
+		}
+		knownbug.Expect(t, 5159, func() error {
+			if last := renewed.Txs[len(renewed.Txs)-1]; last.GasFeeCapCmp(original[0]) > 0 {
+				return fmt.Errorf("the last renewal needs %d wei for each gas, more than its original", last.GasFeeCap())
+			}
+			return nil
+		})
 	})
 }

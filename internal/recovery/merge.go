@@ -68,14 +68,14 @@ func readJudged(c *verdictstore.Copy, number uint64) (*record.Block, *record.Blo
 	return b, verdicts, err
 }
 
-// stored returns a block with its verdicts from the first store on which both are intact, or nil.
+// stored returns a block with its verdicts from the first store on which both are intact, or mended, or nil.
 func (s *Survey) stored(number uint64) (*record.Block, *record.BlockVerdicts) {
 	for _, c := range s.records {
 		if b, verdicts, err := readJudged(c, number); err == nil {
 			return b, verdicts
 		}
 	}
-	return nil, nil
+	return s.mend(number)
 }
 
 func (s *Survey) recordDirs() (dirs []string) {
@@ -289,6 +289,9 @@ func (m *mergedRecord) find(number uint64, fits func(*record.Block) bool) *recor
 		if b, err := c.Block(number); err == nil && fits(b) {
 			return b
 		}
+	}
+	if b, _ := m.mend(number); b != nil && fits(b) {
+		return b
 	}
 	for _, file := range m.archives {
 		if number < file.First || number > file.Last {

@@ -62,6 +62,7 @@ type Survey struct {
 	notes    *config.Notes
 	seen     config.Seen
 	records  []*verdictstore.Copy
+	mended   map[uint64]mendedBlock // by number
 	archives []archive.File
 	logs     []memberLog
 	anchors  map[string]anchor.Point           // the highest of each member

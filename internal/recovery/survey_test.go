@@ -56,4 +56,9 @@ func TestAPlanNamesADataDirectoryThatHasLostItsManifest(t *testing.T) {
 	if plan := w.planFrom(w.root).String(); !strings.Contains(plan, "- "+lost+"\n") || strings.Contains(plan, other) {
 		t.Errorf("got:\n%s", plan)
 	}
+	unlisted := w.path(dataDir, "removed")
+	w.must(disk.MakeDir(w.fs, filepath.Join(unlisted, "receipts")))
+	if plan := w.planFrom(w.root).String(); !strings.Contains(plan, "- "+unlisted+"\n") {
+		t.Errorf("with an unlisted gateway's receipts, got:\n%s", plan)
+	}
 }

@@ -214,12 +214,14 @@ func (w *world) files(dir string) map[string][32]byte {
 }
 
 // damage overwrites a part of a settlement block on a node's disk.
-func (w *world) damage(name string, number uint64) {
+func (w *world) damage(name string, number uint64) { w.damageAt(name, number, 100) }
+
+func (w *world) damageAt(name string, number uint64, offset int64) {
 	for path := range w.files(filepath.Join(dataDir, name)) {
 		if at := bytes.Index(w.read(path), w.Blocks[number-1].Bytes); at >= 0 {
 			f, err := w.fs.OpenFile(w.path(path), os.O_WRONLY)
 			w.must(err)
-			_, err = f.WriteAt([]byte("damage"), int64(at)+100)
+			_, err = f.WriteAt([]byte("damage"), int64(at)+offset)
 			w.must(errors.Join(err, f.Sync(), f.Close()))
 			return
 		}

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** loss
-- **Known issue:** If over about 25 sectors of one log record of random bytes read as garbage on all disks but one, not always the same one, its block may be gone although each byte survives. That takes five or more such disks, or the loss of their `.sums` files too (G23).
+- **Known issue:** If over about 25 sectors of one log record of random bytes read as garbage on all disks but one, not always the same one, its block may be gone although each byte survives. That takes five or more such disks, or the loss of their `.sums` files too; a running node uses only its own. Nor are remains combined across kinds of file, such as a Raft log, an archive file and the record (G23).
 - **Found by:** the random damage that tests the fix of [bug 4618](4618-garbled-sectors-that-overlap.md)
 - **How it showed:** 2 of 50,000 seeds with up to three lost sectors in each copy were not mended. They were not traced. The test shows one cause, with 24 sectors.
 - **Cause:** Only the record's checksum told which copy of such a sector is right. Each one multiplies the choices, and 32 bits settle at most 30.

@@ -10,3 +10,4 @@
 - **Cost:** A sequencer's `/status` has the new field `intact`.
 - **Test:** `TestASequencerIsDownOnlyWhileItIsSilentOrGone` and `TestARestartedSequencerIsUpWhileItCatchesUpBesideAMajority`, which fail under the old rules.
   On separate machines the audit then failed [all five gaps of over 3 s](../runs/a-slow-follower-on-machines.md#after-the-second-fix), one of them after a restart.
+- **By reading:** The audit knows a process by its id. Where each restart has the same id, as in a container, it counts a restarted sequencer as up at once, and may then fail a correct network.

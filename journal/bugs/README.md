@@ -1403,6 +1403,9 @@ The command removes the last four from a bug that is no longer open.
 | 5154 | [A chain that joined with its block numbers blocked changes of members until its first block](5154-a-numbered-chain-blocked-changes-of-members.md) | fixed |
 | 5155 | [After the upgrade, a payout that another had withdrawn could be redeemed again](5155-payouts-of-release-6-were-redeemed-twice.md) | fixed |
 | 5156 | [A deposit took the sum that its payer's withdrawal was waiting for](5156-a-deposit-took-a-waiting-withdrawals-sum.md) | fixed |
+| 5157 | [A recovery mended no settlement block](5157-a-recovery-mended-no-settlement-block.md) | fixed |
+| 5158 | [A plan did not name an unlisted gateway's directory that had lost its manifest](5158-a-plan-passed-over-an-unlisted-gateway.md) | fixed |
+| 5159 | [A transfer of a whole balance cannot be renewed](5159-a-whole-balance-cannot-be-renewed.md) | open |
 | 5160 | [A second withdrawal passed the clients' check, and its rest was held](5160-second-withdrawal-of-own-ether-is-held.md) | fixed |
 | 5161 | [`collateral deposit` exited with 0 although the record had cut the deposit down](5161-a-deposit-that-was-cut-down-reports-success.md) | fixed |
 | 5162 | [A successor undid a withdrawal of release 6, and kept its forgiveness](5162-an-undone-withdrawal-stays-forgiven.md) | fixed |

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -27,27 +28,52 @@ func (l *Log) Mend(ctx context.Context, number uint64, peers []Peer) []byte {
 	if own.Length == 0 {
 		return nil
 	}
-	var copies [][]byte
-	add := func(remains []byte) {
-		if len(remains) >= own.Length {
-			copies = append(copies, remains[len(remains)-own.Length:])
-		}
-	}
-	add(own.Bytes)
+	all := [][]byte{own.Bytes}
 	for _, peer := range peers {
 		_ = ask(ctx, peer, Span{First: number, Last: number}, func(in *bufio.Reader) error { // The others may be enough.
 			if intact, err := readItem(in); err != nil || intact != nil { // That one is for Repair.
 				return err
 			}
 			remains, err := readItem(in)
-			add(remains)
+			all = append(all, remains)
 			return err
 		})
+	}
+	return mendFrom(&own, all)
+}
+
+// MendAmong is Mend for logs that are all at hand. It yields a result for each whose own remains lead to one.
+func MendAmong(logs []*Log, number uint64) iter.Seq[[]byte] {
+	var remains []disk.Remains
+	var all [][]byte
+	for _, l := range logs {
+		r := l.Remains(number)
+		remains, all = append(remains, r), append(all, r.Bytes)
+	}
+	return func(yield func([]byte) bool) {
+		for i := range remains {
+			if remains[i].Length == 0 {
+				continue
+			}
+			if record := mendFrom(&remains[i], all); record != nil && !yield(record) {
+				return
+			}
+		}
+	}
+}
+
+// mendFrom returns the record that own describes, from the bytes of some holes that end with it, or nil.
+func mendFrom(own *disk.Remains, holes [][]byte) []byte {
+	var copies [][]byte
+	for _, hole := range holes {
+		if len(hole) >= own.Length {
+			copies = append(copies, hole[len(hole)-own.Length:])
+		}
 	}
 	if record := Combine(copies, own.Matches, int(own.ToPage)); record != nil {
 		return record
 	}
-	return Rescue(copies, &own)
+	return Rescue(copies, own)
 }
 
 // Rescue is for copies of own that Combine has not mended. Its result may only have the right checksum, as that of Solve.

@@ -133,6 +133,25 @@ func (s *Store) Repair(
 	return repaired, err
 }
 
+// Mend puts together a block that is damaged in each of some stores, and changes none. It returns nil unless the result's
+// hash is known: to a store, or from alsoKnown.
+func Mend(stores []*Store, number uint64, alsoKnown []common.Hash) (*record.Block, *record.BlockVerdicts) {
+	var logs []*store.Log
+	hashes := slices.Clone(alsoKnown)
+	for _, s := range stores {
+		logs = append(logs, s.log)
+		if hash, isKnown := s.HashOf(number); isKnown {
+			hashes = append(hashes, hash)
+		}
+	}
+	for mended := range store.MendAmong(logs, number) {
+		if b, verdicts, err := decode(mended); err == nil && slices.Contains(hashes, b.Hash) {
+			return b, verdicts
+		}
+	}
+	return nil, nil
+}
+
 // checkableBeforeLast returns what can be repaired of each hole without its last block: the part up to the highest other
 // block whose index, and so whose hash, is still in memory.
 func (s *Store) checkableBeforeLast(holes []store.Span) (parts []store.Span) {
