@@ -64,3 +64,36 @@ Times are in milliseconds, as p50 / p99. Cores, GiB and MB/s are the nodes'.
 
 **These runs show no cost of the fixes at this load.** Release 7's medians of latency, cores and memory lie within release 6's range, as they did before. But `7915909b` itself did not run,
 and three runs can show neither a cost of a few percent nor whether one release meets a slow disk more often. No other workload ran.
+
+## The final build
+
+Release 6 ran in turn with `8d3b8cfe`, four times each, by the same method. The one later commit of code changes only `keelhaul recover`. **All eight runs are here, and none was repeated.**
+Run 1 does not count, since its host withheld 11.6 cores. Everything was served, no leader changed, nothing broke, and every audit was clean.
+
+| run | commit | seed | p50 / p99 | p99.9 | worst 10 s | floor | fsync | cores | GiB | MB/s | the leader's bytes; µs | stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | f030f396 | 388154251 | 8.32 / 77.3 | 119.8 | **110.6** | 2.47 / 6.46 | 1.20 / 8.9 | 12.6 | 4.75 | 392 | 2,291; 11.1 | 11.6 |
+| 2 | 8d3b8cfe | 365475973 | 3.86 / 8.5 | 11.6 | 9.5 | 1.96 / 3.99 | 0.64 / 2.1 | 12.1 | 4.57 | 411 | 2,312; 11.6 | 0.2 |
+| 3 | f030f396 | 643172360 | 4.26 / 10.4 | 17.0 | 14.5 | 1.91 / 4.36 | 0.68 / 2.5 | 12.0 | 4.55 | 401 | 2,301; 11.4 | 2.5 |
+| 4 | 8d3b8cfe | 181717566 | 4.26 / 9.2 | 12.3 | 10.0 | 2.04 / 4.50 | 0.68 / 2.4 | 12.3 | 4.43 | 410 | 2,317; 12.0 | 0.5 |
+| 5 | f030f396 | 487628257 | 4.34 / 9.8 | 13.5 | 11.9 | 1.88 / 3.57 | 0.70 / 2.7 | 12.1 | 4.41 | 401 | 2,301; 11.4 | 2.0 |
+| 6 | 8d3b8cfe | 942308724 | 3.78 / 8.0 | 11.0 | 8.5 | 1.94 / 3.78 | 0.59 / 2.0 | 11.5 | 4.48 | 413 | 2,317; 11.7 | 0.1 |
+| 7 | f030f396 | 141920575 | 3.98 / 9.0 | 17.7 | 14.3 | 1.76 / 3.15 | 0.62 / 2.1 | 11.5 | 4.46 | 403 | 2,301; 11.4 | 0.1 |
+| 8 | 8d3b8cfe | 555368305 | 3.83 / 8.0 | 10.2 | 8.2 | 1.85 / 3.33 | 0.60 / 2.0 | 11.5 | 4.50 | 413 | 2,317; 11.8 | 0.0 |
+
+**Net of the work on speed, all the fixes cost about 10 MB/s of writes, or 2.5%, and no latency or cores that these runs can show.** The leader's time for a request is about 0.3 µs longer.
+The lower p99 is no gain to count on: release 6's runs lost more cores to their host.
+
+The new writes are the [gateways' receipts](../receipts-on-disk.md), at 13.5 MB/s. An earlier comparison, on another machine, had `8b720db6` without them and `9524c1b3` with them:
+
+| run | commit | p50 / p99 | p99.9 | worst 10 s | slow seconds | cores | MB/s | stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 8b720db6 | 6.03 / 16.1 | 22.3 | **18.4** | 47 | 12.8 | 393 | 5.7 |
+| 2 | 9524c1b3 | 3.91 / **18.6** | 229.9 | **218.1** | 23 | 12.0 | 410 | 0.1 |
+| 3 | 8b720db6 | 4.19 / 9.0 | 12.0 | 9.8 | 0 | 12.0 | 396 | 1.9 |
+| 4 | 9524c1b3 | 4.09 / 9.1 | 22.4 | **15.4** | 6 | 11.8 | 412 | 0.1 |
+| 5 | 8b720db6 | 3.93 / 8.0 | 10.3 | 8.3 | 0 | 11.5 | 397 | 0.1 |
+| 6 | 9524c1b3 | 4.21 / 8.6 | 11.5 | 8.9 | 0 | 12.0 | 410 | 0.2 |
+
+**So two of the seven runs with that store missed the target on a quiet host**, one with a pause of 262 ms. Their logs were not kept. Earlier builds had such pauses too, from the shared disk
+([bug 4110](../bugs/4110-a-pause-outside-the-leader.md)), and seven runs cannot show whether the gateways' syncs make them more frequent. No timed run was long enough for a gateway to prune.
