@@ -28,6 +28,8 @@ func TestOnlyASenderThatAContractHasPaidWaitsForFinality(t *testing.T) {
 	network := harness.Start(t, devnet.Options{EVM: []string{"quay"}, Genesis: func(g *genesis.Genesis) {
 		g.Chains = g.Chains[g.ChainByName("quay"):][:1]
 		g.InitialBalance, g.Alloc = new(uint256.Int), map[common.Address]*uint256.Int{banker.address: genesis.Ether(1000)}
+		// A settlement block can end within the 100 ms that a refusal takes. With such slots, it cannot do so after every seal.
+		g.SlotMs = 2*g.SettlementBlockMs + 300
 	}})
 	g := network.Config.Genesis
 	send := func(from person, tx types.LegacyTx) (receipt promise.Receipt, err error) {

@@ -18,23 +18,30 @@ func (s *Survey) mend(number uint64) (*record.Block, *record.BlockVerdicts) {
 	m, wasTried := s.mended[number]
 	if !wasTried {
 		var stores []*recordstore.Store
-		var hashes []common.Hash
 		for _, c := range s.records {
 			stores = append(stores, c.Store)
-			if c.Saved != nil && c.Saved.Height == number {
-				hashes = append(hashes, c.Saved.Hash)
-			}
 		}
-		for _, point := range s.anchors {
-			if point.Height == number {
-				hashes = append(hashes, point.Hash)
-			}
-		}
-		m.block, m.verdicts = recordstore.Mend(stores, number, hashes)
+		m.block, m.verdicts = recordstore.Mend(stores, number, func(hash common.Hash) bool { return s.vouchesFor(number, hash) })
 		if s.mended == nil {
 			s.mended = map[uint64]mendedBlock{}
 		}
 		s.mended[number] = m
 	}
 	return m.block, m.verdicts
+}
+
+// vouchesFor reports whether a checkpoint, an anchor or the mended next block has a hash for a block.
+func (s *Survey) vouchesFor(number uint64, hash common.Hash) bool {
+	for _, c := range s.records {
+		if c.Saved != nil && c.Saved.Height == number && c.Saved.Hash == hash {
+			return true
+		}
+	}
+	for _, point := range s.anchors {
+		if point.Height == number && point.Hash == hash {
+			return true
+		}
+	}
+	next, _ := s.mend(number + 1)
+	return next != nil && next.ParentHash == hash
 }

@@ -9,15 +9,18 @@ import (
 
 // Guarantees: G23.
 func TestASettlementBlockThatIsDamagedAtOtherBytesOnEachDiskIsMended(t *testing.T) {
-	for _, number := range []uint64{12, height} {
+	for _, numbers := range [][]uint64{{12}, {height}, {12, 13, 14}} {
+		number := numbers[0]
 		w := newWorld(t, members...)
 		w.putFerrow(height)
 		w.putRecord(height, members[:2]...)
 		w.putAnchors(members...)
-		w.damageAt(members[0], number, 10)
-		w.damageAt(members[1], number, 100)
+		for _, damaged := range numbers {
+			w.damageAt(members[0], damaged, 10)
+			w.damageAt(members[1], damaged, 100)
+		}
 		if plan := w.plan(Choices{}); plan.Outcome != NewGroup || !strings.Contains(plan.String(), "No block, balance or verdict will be lost") {
-			t.Fatalf("with block %d damaged, got:\n%s", number, plan)
+			t.Fatalf("with the blocks %d damaged, got:\n%s", numbers, plan)
 		}
 		w.must(w.recover(Choices{}))
 		stored, err := verdictstore.OpenCopy(w.fs, w.Config, w.path(dataDir, members[2]))

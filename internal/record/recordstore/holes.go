@@ -134,18 +134,18 @@ func (s *Store) Repair(
 }
 
 // Mend puts together a block that is damaged in each of some stores, and changes none. It returns nil unless the result's
-// hash is known: to a store, or from alsoKnown.
-func Mend(stores []*Store, number uint64, alsoKnown []common.Hash) (*record.Block, *record.BlockVerdicts) {
+// hash is known: to a store, or else to isKnown.
+func Mend(stores []*Store, number uint64, isKnown func(common.Hash) bool) (*record.Block, *record.BlockVerdicts) {
 	var logs []*store.Log
-	hashes := slices.Clone(alsoKnown)
+	var hashes []common.Hash
 	for _, s := range stores {
 		logs = append(logs, s.log)
-		if hash, isKnown := s.HashOf(number); isKnown {
+		if hash, hasHash := s.HashOf(number); hasHash {
 			hashes = append(hashes, hash)
 		}
 	}
 	for mended := range store.MendAmong(logs, number) {
-		if b, verdicts, err := decode(mended); err == nil && slices.Contains(hashes, b.Hash) {
+		if b, verdicts, err := decode(mended); err == nil && (slices.Contains(hashes, b.Hash) || isKnown(b.Hash)) {
 			return b, verdicts
 		}
 	}
