@@ -1,10 +1,12 @@
 package recovery
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // Guarantees: G23.
@@ -30,4 +32,22 @@ func TestASettlementBlockThatIsDamagedAtOtherBytesOnEachDiskIsMended(t *testing.
 		}
 		w.must(stored.Close())
 	}
+}
+
+func TestASettlementBlockIsMendedAlthoughTheNextIsGone(t *testing.T) {
+	w := newWorld(t, members...)
+	w.putRecord(height, members[:2]...)
+	w.damageAt(members[0], 12, 10)
+	w.damageAt(members[1], 12, 100)
+	w.damage(members[0], 13)
+	w.damage(members[1], 13)
+	survey, err := Inspect(Sources{FS: w.fs, Network: w.network(), Dirs: []string{w.root}})
+	w.must(err)
+	defer survey.Close()
+	knownbug.Expect(t, 5221, func() error {
+		if b, _ := survey.stored(12); b == nil {
+			return errors.New("block 12 is given up, although each of its bytes survives")
+		}
+		return nil
+	})
 }
