@@ -386,6 +386,7 @@ has the latest figures.
 - [runs/cost-of-the-new-path.md](runs/cost-of-the-new-path.md): The new path against release 5, at the full load.
 - [runs/failures-before-release-7.md](runs/failures-before-release-7.md): Each test that failed on the way to release 7, and why.
 - [runs/twenty-rounds-and-the-scripts.md](runs/twenty-rounds-and-the-scripts.md): The tests that allow no refusal passed 30 rounds, and 267 scripts found no new bug.
+- [runs/final-check-of-release-7.md](runs/final-check-of-release-7.md): No loss or wrong answer in 37 million promises, but three of four runs missed a limit.
 - [runs/checks-of-the-last-fixes-of-release-7.md](runs/checks-of-the-last-fixes-of-release-7.md): What nine independent checks found, the tests that failed, and the leads that are left.
 - [runs/check-of-exits-and-keys.md](runs/check-of-exits-and-keys.md): An independent check of withdrawals, open promises, the operator's key, and chains that join and leave.
 - [runs/review-of-the-tests-of-release-7.md](runs/review-of-the-tests-of-release-7.md): Which tests and guarantees release 7 has changed, and what stands.

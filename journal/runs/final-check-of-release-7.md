@@ -29,7 +29,7 @@ and 50,498 notifications of its detailed ones. No promise broke where the schedu
 
 **The upgrade** restarted every node, killed the leader twice, and started the new rules, with no stop and no broken promise, in both runs. On the disk, the restarts of two chains refused four requests
 ([3463](../bugs/3463-a-chains-restart-refuses-requests.md)), and one later gap took 578 ms ([3465](../bugs/3465-catching-up-on-a-shared-disk.md), probably). At 145 s, while a fourth member joined, the disk was full. The chains closed and said why,
-for 54 s and again for 30 s, and the new member ended. The other failed rules follow from that. **This schedule needs 30 GB**, as the second run showed, and its README does not say so.
+for 54 s and again for 30 s, and the new member ended. The other failed rules follow from that. **This schedule needs 30 GB**, as the second run showed.
 
 In that run the upgraded network also removed a member and two chains, got old disks back, made payouts, and was back 1.6 s after the death of all replicas.
 Release 6's command and TypeScript client each sent a bundle a second throughout, and 287 and 288 were honored. The other 11 and 10 got `chain_lagging`, while the schedule lagged or killed one of their chains.
@@ -71,7 +71,7 @@ All 267 scripts of the earlier reviews ran on 90a8f7b8, up to 30 at once on 29 c
 | 262 | They held in their first run. |
 | `api/next-block-too-early-on-slow-chain` | It shows [1372](../bugs/1372-the-advice-of-tooearly-was-wrong-on-slow.md), as on release 6. |
 | `record/known-broken-promise-is-paid-and-lands-too` | It exits 0 only because the stage is now called `paid`. Its output shows [1565](../bugs/1565-broken-promise-may-still-land.md), as on release 6. |
-| `record/chain-reads-stay-down-after-a-restart` | **It showed its bug:** 25 to 45 s after a restart, all 3 reads failed or took over 2 s, and 4,253 polls still waited. On quieter cores, releases 6 and 7 then ran it twice each, and all four runs held with at most 4 polls waiting. So a starved gateway or chain can still fail to work off such a backlog. We did not starve release 6 in the same way. |
+| `record/chain-reads-stay-down-after-a-restart` | **It showed its bug:** 25 to 45 s after a restart, all 3 reads failed or took over 2 s, and 4,253 polls still waited. On quieter cores, releases 6 and 7 then ran it twice each, and all four runs held with at most 4 polls waiting. So a starved gateway or chain can still fail to work off such a backlog ([5222](../bugs/5222-a-starved-backlog-of-reads.md)). We did not starve release 6 in the same way. |
 | `api/statement-calls-an-honored-promise-unknown` | It gave no verdict: a request of its set-up got `unavailable`. It held in a second run. |
 | `storage/restart-after-failed-fsync-loses-final-blocks` | It gave no verdict: a member stopped on its failed fsync just after the script had restarted the others, and the script waited for it. It held in a second run. |
 
