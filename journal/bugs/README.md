@@ -1428,5 +1428,6 @@ The command removes the last four from a bug that is no longer open.
 | 5220 | [A test depended on when settlement ends its blocks](5220-a-test-depended-on-the-phase-of-settlement.md) | fixed |
 | 5221 | [A recovery mends no settlement block right before one that is gone](5221-mendable-blocks-before-a-lost-one.md) | open |
 | 5222 | [A gateway or chain that is short of cores keeps a backlog of reads](5222-a-starved-backlog-of-reads.md) | open |
+| 5223 | [A leader waits too long for a follower that died as the other restarted](5223-a-leader-waits-for-a-dead-follower.md) | open |
 
 <!-- end of generated -->

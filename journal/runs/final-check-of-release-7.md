@@ -100,3 +100,11 @@ and the recipient's balance was right. Those networks had no load and no EVM cha
 ## A changed test
 
 The change of [bug 5220](../bugs/5220-a-test-depended-on-the-phase-of-settlement.md) only lengthens its test's slots. The assertions are the same, and a refusal that waits for finality still fails every try. So it is as strict.
+
+## Seeds, the clean clone and speed
+
+The code's authors ran these, and not the independent check.
+
+- **Of 2,000 fresh seeds of whole nodes on 90a8f7b8, one failed**, for [bug 5223](../bugs/5223-a-leader-waits-for-a-dead-follower.md): a restart took 4.3 s. They began at 230750381769928. The known bug 1599 showed in 45 of them, and bug 13 in 8.
+- `make demo` passed in a clean clone of 90a8f7b8. In one of 8d3b8cfe, `make test` failed in one test, for [bug 5220](../bugs/5220-a-test-depended-on-the-phase-of-settlement.md).
+- [steady.json ran in turn with release 6](cost-of-release-7.md#the-final-build), on 8d3b8cfe.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // adviseAsTheRolesDo has witnesses that are asked only if the trusted voters are too few, and only without a leader.
@@ -60,4 +62,21 @@ func TestASlowReplicaCommitsABarrierIfNoWitnessAnswers(t *testing.T) {
 	s.cutPower(restarted)
 	s.start(restarted)
 	s.mustServe(leader, restarted)
+}
+
+// Settlement's election timeout is a second, and G22 allows three.
+func TestALeaderSoonDoesWithoutAFollowerThatDiesAsTheOtherRestarts(t *testing.T) {
+	s, leader, restarted, dead := servingSite(t)
+	s.advise = adviseAsTheRolesDo
+	s.cutPower(dead)
+	s.cutPower(restarted)
+	s.start(restarted)
+	began := s.now
+	s.mustServe(leader, restarted)
+	knownbug.Expect(t, 5223, func() error {
+		if took := s.now.Sub(began); took > 3*siteElection {
+			return fmt.Errorf("service was back after %.1f election timeouts", float64(took)/float64(siteElection))
+		}
+		return nil
+	})
 }
